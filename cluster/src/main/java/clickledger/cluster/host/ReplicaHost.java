@@ -1,0 +1,20 @@
+package clickledger.cluster.host;
+
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The replicas that run on this node, as the rest of the node sees them. Safe for any thread; nothing blocks. */
+public interface ReplicaHost extends AutoCloseable {
+    /** Hands a request to the shard's replica on its loop. Fails with {@code UNAVAILABLE} if none serves here. */
+    CompletableFuture<?> handle(ShardId shard, Request<?> request);
+
+    List<ReplicaReport> reports();
+
+    /** Passes on the leadership of every shard that this node leads, before a planned stop. */
+    CompletableFuture<?> handOverLeadership();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,22 @@
+package clickledger.cluster.net;
+
+import clickledger.core.replica.Request;
+import java.util.concurrent.CompletableFuture;
+
+/** Carries requests between the nodes of one cluster. Futures complete on network threads, which must not block. */
+public interface Transport {
+    /** Answers one type of request. It is called on a network thread, in the order of arrival on a lane. */
+    interface Handler<Q, R> {
+        CompletableFuture<R> handle(int fromNode, Q request);
+    }
+
+    int self();
+
+    /**
+     * Sends a request once, to this node too. Fails with a {@link clickledger.core.replica.Refusal}: the handler's,
+     * {@code UNAVAILABLE} or {@code OVERLOADED} if it was certainly not sent, and otherwise {@code UNKNOWN}.
+     */
+    <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs);
+
+    <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler);
+}

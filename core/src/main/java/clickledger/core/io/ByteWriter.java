@@ -1,0 +1,66 @@
+package clickledger.core.io;
+
+import java.util.Arrays;
+
+/** A growing buffer of bytes and variable-length integers, for packed rows. {@link ByteReader} reads them. */
+public final class ByteWriter {
+    private static final int MAX_VARLONG_BYTES = 10;
+
+    private byte[] bytes;
+    private int size;
+
+    public ByteWriter(int capacity) {
+        bytes = new byte[capacity];
+    }
+
+    public void writeByte(int value) {
+        reserve(1);
+        bytes[size++] = (byte) value;
+    }
+
+    public void write(byte[] from, int offset, int length) {
+        reserve(length);
+        System.arraycopy(from, offset, bytes, size, length);
+        size += length;
+    }
+
+    /** Seven bits a byte, lowest first. A negative value takes ten bytes; see {@link #writeSigned}. */
+    public void writeUnsigned(long value) {
+        reserve(MAX_VARLONG_BYTES);
+        byte[] into = bytes;
+        int at = size;
+        long rest = value;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            into[at++] = (byte) (rest | 0x80);
+        }
+        into[at++] = (byte) rest;
+        size = at;
+    }
+
+    public void writeSigned(long value) {
+        writeUnsigned((value << 1) ^ (value >> 63));
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** The buffer itself, valid up to {@link #size} and until the next write. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    public byte[] toArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    public void truncate(int newSize) {
+        size = newSize;
+    }
+
+    private void reserve(int more) {
+        if (more > bytes.length - size) {
+            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package clickledger.core.io;
+
+import java.io.OutputStream;
+import java.util.List;
+
+/**
+ * One replica's flat folder of immutable files. Safe for any thread. I/O errors are {@link
+ * java.io.UncheckedIOException}s.
+ */
+public interface FileStore {
+    /** A file being written. It buffers. Closing it without {@link #finish} discards it. */
+    abstract class Sink extends OutputStream {
+        /** Makes the file durable and visible in one step, replacing any file of that name. */
+        public abstract FileRef finish();
+
+        @Override
+        public abstract void write(byte[] bytes, int offset, int length);
+
+        @Override
+        public void write(byte[] bytes) {
+            write(bytes, 0, bytes.length);
+        }
+
+        @Override
+        public void write(int value) {
+            write(new byte[] {(byte) value});
+        }
+
+        @Override
+        public abstract void close();
+    }
+
+    Sink create(String name);
+
+    /**
+     * Reads exactly {@code length} bytes, unchecked; {@link CheckedFile} checks them.
+     *
+     * @throws DamagedFileException if the file is missing or too short
+     * @throws clickledger.core.replica.Refusal {@code UNAVAILABLE}, if it was just deleted through this store
+     */
+    void read(String name, long position, byte[] into, int offset, int length);
+
+    /** The names of the finished files, sorted. */
+    List<String> list();
+
+    void delete(String name);
+}

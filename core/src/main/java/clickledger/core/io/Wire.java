@@ -1,0 +1,29 @@
+package clickledger.core.io;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/**
+ * Turns records into CBOR and back: messages, log entries and checkpoint state. Component names are the format, and
+ * so are the simple names of a sealed interface's records, when it has {@code @JsonTypeInfo(use = SIMPLE_NAME)}.
+ * Bulk data goes in {@code byte[]} components.
+ */
+public final class Wire {
+    private static final ObjectMapper CBOR = CBORMapper.builder()
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .changeDefaultVisibility(visibility ->
+                    visibility.withGetterVisibility(Visibility.NONE).withIsGetterVisibility(Visibility.NONE))
+            .build();
+
+    private Wire() {}
+
+    public static byte[] encode(Object value) {
+        return CBOR.writeValueAsBytes(value);
+    }
+
+    public static <T> T decode(byte[] bytes, Class<T> type) {
+        return CBOR.readValue(bytes, type);
+    }
+}

@@ -1,0 +1,62 @@
+package clickledger.core.model;
+
+import clickledger.core.replica.ShardId;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What is fixed when a cluster is created, and the same on every node.
+ *
+ * @param createdAtMs the cluster time at creation; no stamp is earlier
+ * @param currencyDigits the decimal places of the currency's minor unit
+ * @param hashKey the secret key of the id fingerprints
+ * @param segmentRows how many attempts and verdicts a click shard gathers before it rolls them into files
+ */
+public record ClusterSpec(
+        String clusterId,
+        long createdAtMs,
+        boolean manualClock,
+        BillingCalendar calendar,
+        String currency,
+        int currencyDigits,
+        int clickShards,
+        int ledgerShards,
+        Salting salting,
+        long hashKey,
+        int segmentRows) {
+
+    /** Which ads a click shard sums before it sends them to the ledger. */
+    public enum Salting {
+        HOT,
+        ALL,
+        NONE
+    }
+
+    public int firstPeriod() {
+        return calendar.firstUncutPeriod(createdAtMs);
+    }
+
+    public ShardId clickShardOf(String clickId) {
+        return ShardId.click(Partitions.shardOf(Partitions.ofClickId(clickId), clickShards));
+    }
+
+    public ShardId ledgerShardOf(long advertiserId) {
+        return ShardId.ledger(Partitions.shardOf(Partitions.ofAdvertiser(advertiserId), ledgerShards));
+    }
+
+    public List<ShardId> shards(ShardId.Kind kind) {
+        return allShards().stream().filter(shard -> shard.kind() == kind).toList();
+    }
+
+    public List<ShardId> allShards() {
+        List<ShardId> shards = new ArrayList<>();
+        for (int i = 0; i < clickShards; i++) {
+            shards.add(ShardId.click(i));
+        }
+        for (int i = 0; i < ledgerShards; i++) {
+            shards.add(ShardId.ledger(i));
+        }
+        shards.add(ShardId.CONTROL);
+        return shards;
+    }
+}

@@ -1,0 +1,22 @@
+package clickledger.core.replica;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Runs one replica's tasks one at a time, so that its logic needs no locks. A task that throws stops the replica,
+ * which then starts again from its checkpoint. Nothing runs once the replica has stopped.
+ */
+public interface Loop extends Executor {
+    void schedule(long delayMs, Runnable task);
+
+    /** Elapsed real time, for lingers and intervals. Never a stamp, and never used while applying an entry. */
+    long elapsedMs();
+
+    /** Runs long work, such as writing a file, on another thread. The future completes on the loop. */
+    <T> CompletableFuture<T> background(Callable<T> work);
+
+    /** Runs a read of immutable state on another thread. The future completes there, not on the loop. */
+    <T> CompletableFuture<T> query(Callable<T> work);
+}

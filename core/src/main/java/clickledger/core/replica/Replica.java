@@ -1,0 +1,30 @@
+package clickledger.core.replica;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's logic on one node. Every method is called on the replica's {@link Loop}. */
+public interface Replica {
+    /** Builds replicas. It is called on the loop, again after each failure and each catch-up by files. */
+    interface Factory {
+        /** The checkpoint's files are present. The store may hold others too, which the replica keeps or deletes. */
+        Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint);
+    }
+
+    /**
+     * Applies a committed entry. Indexes rise but may have gaps. The new state depends on the entries alone, and no
+     * entry's data may make this fail.
+     *
+     * @return what {@link ReplicaContext#propose} gives to the proposer, if it is on this node
+     */
+    Object apply(long index, byte[] entry);
+
+    /** Called with true once this replica leads and has applied every entry of earlier terms. */
+    void leadershipChanged(boolean leading);
+
+    /** Answers a request. One that needs the leader fails with {@link Refusal.Code#NOT_LEADER} elsewhere. */
+    CompletableFuture<?> handle(Request<?> request);
+
+    /** Frees memory. It saves nothing: stopping is the same as crashing. */
+    void close();
+}

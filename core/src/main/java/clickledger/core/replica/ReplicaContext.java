@@ -1,0 +1,53 @@
+package clickledger.core.replica;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.model.ClusterSpec;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** All that a replica may know of the world. Its futures, and those of {@link #shards}, complete on the loop. */
+public interface ReplicaContext {
+    ShardId shard();
+
+    int node();
+
+    ClusterSpec spec();
+
+    Loop loop();
+
+    FileStore files();
+
+    Shards shards();
+
+    /**
+     * Appends an entry of at most 16 MiB, in the order of the calls, and gives the result of {@link Replica#apply}.
+     * Fails with {@code NOT_LEADER} if it was certainly not stored, and otherwise with {@code UNKNOWN}.
+     */
+    CompletableFuture<Object> propose(byte[] entry);
+
+    /** Completes once this replica, as leader, has applied all that was committed before the call (ReadIndex). */
+    CompletableFuture<Done> readBarrier();
+
+    /**
+     * Makes the checkpoint durable and lets the log be trimmed up to it. Its files must be finished. One save at a
+     * time; a file that only earlier checkpoints name may be deleted once the future completes.
+     */
+    CompletableFuture<Done> save(Checkpoint checkpoint);
+
+    /** Copies a finished file from a node's replica of this shard into {@link #files}, verified and durable. */
+    CompletableFuture<Done> fetch(int node, FileRef file);
+
+    /** The nodes whose replicas vote now. */
+    List<Integer> voters();
+
+    /**
+     * The wall clock, if it is within 2 s of a majority of this shard's replicas. A leader without one stamps
+     * nothing, and is made to step down. Unused on the manual clock.
+     */
+    OptionalLong trustedNowMs();
+
+    /** Whether free disk has fallen to the reserve that is kept for sealing. */
+    boolean diskLow();
+}

@@ -1,0 +1,20 @@
+package clickledger.core.replica;
+
+/**
+ * A message that is answered with an {@code R}. Implement it directly, with a record; the answer is a record too.
+ *
+ * <p>Every request must be safe to repeat, because it is sent again when a leader changes or an answer is lost.
+ * Neither side may change a request or an answer, since a call within one node shares the objects.
+ */
+public interface Request<R> {
+    /** Traffic of different lanes uses different connections, so that a large message never delays a vote. */
+    enum Lane {
+        URGENT,
+        DATA,
+        BULK
+    }
+
+    default Lane lane() {
+        return Lane.DATA;
+    }
+}

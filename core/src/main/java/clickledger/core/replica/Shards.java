@@ -1,0 +1,19 @@
+package clickledger.core.replica;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reaches any shard or node of the cluster. Futures fail with a {@link Refusal}, at the latest after the timeout. */
+public interface Shards {
+    /** Asks the shard's leader, and asks again across leader changes until the timeout. */
+    <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs);
+
+    /** Asks the shard's replica on one node, once, whether it leads or not. */
+    <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs);
+
+    /** Asks a service of a node that belongs to no replica, once. */
+    <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs);
+
+    /** The nodes last heard to run a serving replica of the shard. A hint: never count a majority from it. */
+    List<Integer> servingNodes(ShardId shard);
+}

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>clickledger</groupId>
+    <artifactId>clickledger</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>clickledger-loadgen</artifactId>
+  <description>Seeded traffic, and its own expected totals.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>clickledger</groupId>
+      <artifactId>clickledger-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <version>2.2.2</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>clickledger</groupId>
+    <artifactId>clickledger</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>clickledger-storage</artifactId>
+  <description>The id index, ledger runs and archive files.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>clickledger</groupId>
+      <artifactId>clickledger-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+      <version>3.3.1</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.6.0-1</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>clickledger</groupId>
+    <artifactId>clickledger</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>clickledger-system-tests</artifactId>
+  <description>The seeded simulation, and real processes under faults.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>clickledger</groupId>
+      <artifactId>clickledger-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <version>4.3.0</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
