@@ -1,0 +1,35 @@
+package clickledger.core.clicks;
+
+/** The time limits in the rules of counting. Every limit includes its border. */
+public final class ClickRules {
+    public static final long WINDOW_MS = 60_000;
+    public static final long MAX_AGE_MS = 86_400_000;
+    public static final long MAX_AHEAD_MS = 300_000;
+    public static final long HORIZON_MS = MAX_AGE_MS + MAX_AHEAD_MS;
+
+    /** How long a void waits for its click. */
+    public static final long VOID_WAIT_MS = 86_400_000;
+
+    /** How far back a verdict reaches, to a click or to another verdict. */
+    public static final long VERDICT_REACH_MS = 60 * 86_400_000L;
+
+    private static final long LATE_AFTER_MS = 60_000;
+
+    private ClickRules() {}
+
+    /** {@code ACCEPTED} for a valid attempt, which may still prove to be a duplicate. */
+    public static ItemStatus validity(long eventTimeMs, long stampMs) {
+        if (eventTimeMs < stampMs - MAX_AGE_MS) {
+            return ItemStatus.TOO_OLD;
+        }
+        return eventTimeMs > stampMs + MAX_AHEAD_MS ? ItemStatus.IN_FUTURE : ItemStatus.ACCEPTED;
+    }
+
+    public static long windowStartMs(long eventTimeMs) {
+        return Math.floorDiv(eventTimeMs, WINDOW_MS) * WINDOW_MS;
+    }
+
+    public static boolean isLate(long eventTimeMs, long stampMs) {
+        return stampMs > windowStartMs(eventTimeMs) + WINDOW_MS + LATE_AFTER_MS;
+    }
+}

@@ -1,0 +1,13 @@
+package clickledger.core.clicks;
+
+import clickledger.core.replica.Request;
+
+/**
+ * Stores attempts in their click shard's log. The answer comes once a majority has them on disk.
+ *
+ * @param rows well-formed {@link clickledger.core.model.AttemptRows}, at most {@link #MAX_BYTES}
+ * @param count how many rows there are
+ */
+public record StoreAttempts(byte[] rows, int count) implements Request<Stored> {
+    public static final int MAX_BYTES = 8 << 20;
+}

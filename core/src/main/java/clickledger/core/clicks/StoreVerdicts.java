@@ -1,0 +1,11 @@
+package clickledger.core.clicks;
+
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.Request;
+import java.util.List;
+
+/**
+ * Stores well-formed verdicts, in order, in their click shard's log. Together they may hold at most {@link
+ * StoreAttempts#MAX_BYTES} of text.
+ */
+public record StoreVerdicts(List<Verdict> verdicts) implements Request<Stored> {}
