@@ -1,0 +1,92 @@
+package clickledger.core.ids;
+
+import clickledger.core.io.FileStore;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Verdict;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A click shard's attempts and verdicts, in segments, and the exact index of their ids. Call it on the loop, with
+ * stamps that never go back. Its answers depend on the calls alone, never on memory or on which files are written yet.
+ * It owns the files whose names start with {@code ids-}, and deletes them itself.
+ */
+public interface IdIndex extends AutoCloseable {
+    /** A valid attempt's event time is at most this long before its stamp. */
+    long MAX_AGE_MS = 24 * 3_600_000L;
+
+    /** A valid attempt's event time is at most this long after its stamp. */
+    long MAX_AHEAD_MS = 5 * 60_000L;
+
+    long HORIZON_MS = MAX_AGE_MS + MAX_AHEAD_MS;
+
+    /** How long after its stamp {@link #history} still finds an attempt. */
+    long HISTORY_MS = 62 * MAX_AGE_MS;
+
+    /** Opens indexes. */
+    interface Factory {
+        /** Starts from an {@link IdCheckpoint#state}, or empty. */
+        IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state);
+    }
+
+    /** Applies the rules to one attempt after another. It must not call the index. */
+    interface Judge {
+        /**
+         * Returns {@code INVALID}, or else {@code DUPLICATE} exactly when {@code known} is not null.
+         *
+         * @param row stands on the attempt; don't move it
+         * @param known the id's click, if the id had a valid attempt stamped at most the horizon earlier, inclusive.
+         *     Earlier rows of the same batch count
+         */
+        Decision decide(AttemptRows row, @Nullable KnownClick known);
+    }
+
+    /** The position that the next attempt or verdict gets. */
+    long nextPosition();
+
+    /** Stores the packed {@link AttemptRows} from {@code offset} to {@code end} in the open segment, with decisions. */
+    void appendAttempts(byte[] rows, int offset, int end, long stampMs, Judge judge);
+
+    void appendVerdict(Verdict verdict, long stampMs);
+
+    /** The id's click, if the id had a valid attempt stamped at most the horizon before {@code stampMs}. */
+    @Nullable
+    KnownClick find(String clickId, long stampMs);
+
+    /** How many attempts and verdicts the open segment holds. */
+    int openRows();
+
+    /** Whether the open segment has reached its bound in rows or bytes. Roll it before the next log entry. */
+    boolean openIsFull();
+
+    /**
+     * Closes the open segment, which must not be empty. The next {@link #checkpoint} writes its files. If several
+     * segments are still unwritten, this call writes the oldest, which bounds their memory.
+     */
+    RawSegment roll();
+
+    /** A rolled segment that the archive doesn't hold yet: the way to get it back after a restart. */
+    RawSegment segment(long number);
+
+    /** Lets go of what is too old at this stamp. It is cheap: call it for every entry, ticks too. */
+    void expire(long stampMs);
+
+    /**
+     * Captures the index as it is now; the open segment must be empty. Run the result off the loop, while the index goes
+     * on: it writes every captured segment that is still unwritten. It may also be dropped without being run.
+     */
+    Callable<IdCheckpoint> checkpoint();
+
+    /** Deletes the files that only checkpoints before this one, which is now durable, had named. */
+    void checkpointSaved(IdCheckpoint checkpoint);
+
+    /** A view of everything stored so far, the open segment included. It is cheap to take. */
+    IdHistory history();
+
+    /** The memory that the table and the segments take now. */
+    long memoryBytes();
+
+    @Override
+    void close();
+}
