@@ -1,0 +1,99 @@
+package clickledger.core.ledger;
+
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.ByteWriter;
+
+/**
+ * A cursor over packed deltas: the form in which counted clicks travel from a click shard to a ledger shard. A row is
+ * six variable-length integers. Rows stand alone and may come in any order, and a key may repeat, so a sum that would
+ * pass 64 bits is sent as two rows.
+ */
+public final class DeltaRows {
+    /** A click arrived in time. */
+    public static final int ON_TIME = 0;
+    /** A click arrived more than a minute after its window ended. */
+    public static final int LATE = 1;
+    /** A click turned void. */
+    public static final int VOID = 2;
+    /** A void click counts again. */
+    public static final int REINSTATE = 3;
+
+    private static final int KIND_BITS = 2;
+    private static final int DAY_MINUTES = 1440;
+
+    private final ByteReader reader;
+    private long advertiserId;
+    private long adId;
+    private int minute;
+    private long periodAndKind;
+    private long count;
+    private long costMicros;
+
+    public DeltaRows(byte[] rows) {
+        reader = new ByteReader(rows);
+    }
+
+    /**
+     * @param minute the window, in minutes since 1970
+     * @param count how many clicks changed in this way; never negative, whatever the kind
+     * @param costMicros their cost; never negative
+     */
+    public static void append(
+            ByteWriter rows,
+            long advertiserId,
+            long adId,
+            int minute,
+            int billingPeriod,
+            int kind,
+            long count,
+            long costMicros) {
+        rows.writeUnsigned(advertiserId);
+        rows.writeUnsigned(adId);
+        rows.writeUnsigned(minute);
+        rows.writeSigned((long) (billingPeriod - minute / DAY_MINUTES) << KIND_BITS | kind);
+        rows.writeUnsigned(count);
+        rows.writeUnsigned(costMicros);
+    }
+
+    /** Moves to the next row, if there is one. */
+    public boolean next() {
+        if (!reader.hasMore()) {
+            return false;
+        }
+        advertiserId = reader.readUnsigned();
+        adId = reader.readUnsigned();
+        minute = (int) reader.readUnsigned();
+        periodAndKind = reader.readSigned();
+        count = reader.readUnsigned();
+        costMicros = reader.readUnsigned();
+        return true;
+    }
+
+    public long advertiserId() {
+        return advertiserId;
+    }
+
+    public long adId() {
+        return adId;
+    }
+
+    public int minute() {
+        return minute;
+    }
+
+    public int billingPeriod() {
+        return minute / DAY_MINUTES + (int) (periodAndKind >> KIND_BITS);
+    }
+
+    public int kind() {
+        return (int) periodAndKind & ((1 << KIND_BITS) - 1);
+    }
+
+    public long count() {
+        return count;
+    }
+
+    public long costMicros() {
+        return costMicros;
+    }
+}

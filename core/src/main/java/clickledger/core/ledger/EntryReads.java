@@ -1,0 +1,34 @@
+package clickledger.core.ledger;
+
+import clickledger.core.replica.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads of the ledger's entries. They are linearizable, and go to a ledger shard's leader. */
+public final class EntryReads {
+    private EntryReads() {}
+
+    /** An advertiser's entries, ordered by the window's UTC hour, then ad, window and revision. */
+    public record ReadEntries(
+            long advertiserId,
+            @Nullable Long adId,
+            TimeRange range,
+            @Nullable Integer billingPeriod,
+            Page page) implements Request<Entries> {}
+
+    public record Entries(
+            long watermarkMs,
+            List<LedgerEntry> entries,
+            @Nullable String nextCursor) {}
+
+    /**
+     * All of a shard's entries, each exactly once and each window's in revision order. A cursor stays good for ever.
+     */
+    public record ReadFeed(Page page) implements Request<Feed> {}
+
+    /** @param caughtUp whether nothing follows {@code nextCursor} yet */
+    public record Feed(long watermarkMs, List<LedgerEntry> entries, String nextCursor, boolean caughtUp) {}
+
+    /** Fails with {@code NOT_FOUND} if the shard has no publish of that number. */
+    public record ReadPublish(long number) implements Request<Publish> {}
+}

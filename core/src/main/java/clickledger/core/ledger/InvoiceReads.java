@@ -1,0 +1,53 @@
+package clickledger.core.ledger;
+
+import clickledger.core.replica.Request;
+import java.math.BigInteger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads of a closed period's invoices, from a ledger shard's leader. They fail with {@code CONFLICT} until the shard
+ * has closed the period. {@code firstNumber} is the number that the period's seal gives to this shard's first invoice.
+ */
+public final class InvoiceReads {
+    private InvoiceReads() {}
+
+    /** Fails with {@code NOT_FOUND} if the advertiser has no lines. The page is of its lines. */
+    public record ReadInvoice(int period, long firstNumber, long advertiserId, Page page)
+            implements Request<InvoiceWithLines> {}
+
+    public record InvoiceWithLines(
+            Invoice invoice, List<Line> lines, @Nullable String nextCursor) {}
+
+    /** The shard's invoices, in order of advertiser and so of number. */
+    public record ListInvoices(int period, long firstNumber, Page page) implements Request<Invoices> {}
+
+    public record Invoices(List<Invoice> invoices, @Nullable String nextCursor) {}
+
+    /** The lines of all the shard's invoices, in order of advertiser, ad and service period. */
+    public record ListLines(int period, Page page) implements Request<Lines> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    public record Lines(List<Line> lines, @Nullable String nextCursor) {}
+
+    /**
+     * @param amountDue in the currency's minor unit
+     * @param roundingMicros what rounding added
+     * @param priorMicros the sum of the advertiser's earlier invoices, before rounding
+     */
+    public record Invoice(
+            long number,
+            long advertiserId,
+            int period,
+            Amounts total,
+            BigInteger amountDue,
+            BigInteger roundingMicros,
+            BigInteger priorMicros) {}
+
+    /** What one ad's windows of one service period bill. There is no line whose three figures are all zero. */
+    public record Line(long advertiserId, long adId, int servicePeriod, Amounts total) {}
+}

@@ -1,0 +1,91 @@
+package clickledger.core.ledger;
+
+import clickledger.core.replica.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What sealing asks of a ledger shard. The three reads sum the stored entries that are billed to a period, and any
+ * replica answers them. Every request fails with {@code UNAVAILABLE} until that replica's watermark has reached the
+ * period's cut. Ads and windows whose figures and digest are all zero are left out.
+ */
+public final class Reconciliation {
+    private Reconciliation() {}
+
+    /** Scans the period's entries, which may take many seconds; asking again joins the scan. */
+    public record SumPartitions(int period) implements Request<PartitionSums> {}
+
+    /**
+     * @param adjustments how many adjustments to the period the sums include; a follower may be behind
+     * @param partitions in order, without those that have no entries
+     */
+    public record PartitionSums(long adjustments, List<PartitionSum> partitions) {}
+
+    public record PartitionSum(int partition, Amounts total, long digest) {}
+
+    /** The ads of one ledger partition, in order of advertiser and ad. */
+    public record SumAds(int period, int partition) implements Request<AdSums> {}
+
+    public record AdSums(long adjustments, List<AdSum> ads) {}
+
+    public record AdSum(long advertiserId, long adId, Amounts total, long digest) {}
+
+    public record Ad(long advertiserId, long adId) {}
+
+    /** The windows of some ads, in the order of the ads and then of time. */
+    public record SumWindows(int period, List<Ad> ads) implements Request<WindowSums> {}
+
+    public record WindowSums(long adjustments, List<WindowSum> windows) {}
+
+    public record WindowSum(long advertiserId, long adId, int minute, Amounts total) {}
+
+    /**
+     * Writes and publishes {@code recount} entries, through the leader. An adjustment whose period, round and window
+     * were written before is skipped, and so is any of a round lower than the highest that was written. Fails with
+     * {@code CONFLICT} if the period is closed.
+     */
+    public record Adjust(int period, int round, List<Adjustment> adjustments) implements Request<Adjusted> {}
+
+    /** @param adjustments how many the period has in this shard now */
+    public record Adjusted(long adjustments) {}
+
+    /**
+     * Closes a period for good, through the leader, and writes its invoices. Periods close in order. Fails with
+     * {@code CONFLICT} unless the period has as many {@code adjustments} as the sums that were compared. Asking
+     * again gives the same answer.
+     */
+    public record ClosePeriod(int period, long adjustments) implements Request<ClosedPeriod> {}
+
+    /**
+     * @param chainHead the last hash of the period's chain in this shard, in hex
+     * @param entries how many entries are billed to the period
+     * @param priorPeriod the part of {@code total} that is on prior-period lines
+     * @param adjusted the part of {@code total} that is in {@code recount} entries
+     */
+    public record ClosedPeriod(
+            int period,
+            String chainHead,
+            long entries,
+            long adjustments,
+            Amounts total,
+            Amounts priorPeriod,
+            Amounts adjusted,
+            long invoices) {}
+
+    /** A closed period's entries, for export. Any replica that has closed the period answers. */
+    public record ExportEntries(int period, Page page) implements Request<ExportedEntries> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    /** @param rows packed {@link ExportedRows}, in an order that is the same on every replica */
+    public record ExportedEntries(byte[] rows, @Nullable String nextCursor) {}
+
+    /** The publishes that make up a closed period's chain, in order. Any replica that has closed it answers. */
+    public record ExportChain(int period, Page page) implements Request<ExportedChain> {}
+
+    public record ExportedChain(
+            List<Publish> publishes, @Nullable String nextCursor) {}
+}
