@@ -33,6 +33,8 @@ public final class CountReads {
             @Nullable String nextCursor) {}
 
     /**
+     * The figures of one minute, hour or day.
+     *
      * @param revision how many entries the figures sum; for one ad and one minute, its newest entry's revision
      * @param watermarkMs that of the newest of those entries
      * @param revised whether any of them has another reason than {@code on_time}
@@ -52,6 +54,8 @@ public final class CountReads {
     public record ReadStatus() implements Request<Status> {}
 
     /**
+     * How far a ledger shard has got, and what it holds.
+     *
      * @param sources how far each click shard's batches are applied; the lowest holds the watermark back
      * @param closedThroughPeriod the last closed period, or the one before the first
      * @param pendingBytes the size of the deltas that wait for the next publish

@@ -26,7 +26,7 @@ public final class EntryReads {
      */
     public record ReadFeed(Page page) implements Request<Feed> {}
 
-    /** @param caughtUp whether nothing follows {@code nextCursor} yet */
+    /** {@code caughtUp} says that nothing follows {@code nextCursor} yet. */
     public record Feed(long watermarkMs, List<LedgerEntry> entries, String nextCursor, boolean caughtUp) {}
 
     /** Fails with {@code NOT_FOUND} if the shard has no publish of that number. */

@@ -35,6 +35,8 @@ public final class InvoiceReads {
     public record Lines(List<Line> lines, @Nullable String nextCursor) {}
 
     /**
+     * One advertiser's bill for one period.
+     *
      * @param amountDue in the currency's minor unit
      * @param roundingMicros what rounding added
      * @param priorMicros the sum of the advertiser's earlier invoices, before rounding
