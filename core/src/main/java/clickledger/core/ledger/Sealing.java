@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  * replica answers them. Every request fails with {@code UNAVAILABLE} until that replica's watermark has reached the
  * period's cut. Ads and windows whose figures and digest are all zero are left out.
  */
-public final class Reconciliation {
-    private Reconciliation() {}
+public final class Sealing {
+    private Sealing() {}
 
     /** Scans the period's entries, which may take many seconds; asking again joins the scan. */
     public record SumPartitions(int period) implements Request<PartitionSums> {}
 
     /**
+     * What the shard bills to the period.
+     *
      * @param adjustments how many adjustments to the period the sums include; a follower may be behind
      * @param partitions in order, without those that have no entries
      */
@@ -40,13 +42,14 @@ public final class Reconciliation {
     public record WindowSum(long advertiserId, long adId, int minute, Amounts total) {}
 
     /**
-     * Writes and publishes {@code recount} entries, through the leader. An adjustment whose period, round and window
-     * were written before is skipped, and so is any of a round lower than the highest that was written. Fails with
-     * {@code CONFLICT} if the period is closed.
+     * Writes and publishes {@code recount} entries, through the leader. It does nothing unless the period is
+     * open and has exactly {@code basedOn} adjustments, as many as the sums that were compared. So a repeated or a
+     * stale request changes nothing. Each window may be named once.
      */
-    public record Adjust(int period, int round, List<Adjustment> adjustments) implements Request<Adjusted> {}
+    public record Adjust(int period, int round, long basedOn, List<Adjustment> adjustments)
+            implements Request<Adjusted> {}
 
-    /** @param adjustments how many the period has in this shard now */
+    /** How many adjustments the period has in this shard now. */
     public record Adjusted(long adjustments) {}
 
     /**
@@ -57,6 +60,8 @@ public final class Reconciliation {
     public record ClosePeriod(int period, long adjustments) implements Request<ClosedPeriod> {}
 
     /**
+     * What a close has fixed.
+     *
      * @param chainHead the last hash of the period's chain in this shard, in hex
      * @param entries how many entries are billed to the period
      * @param priorPeriod the part of {@code total} that is on prior-period lines
@@ -80,7 +85,7 @@ public final class Reconciliation {
         }
     }
 
-    /** @param rows packed {@link ExportedRows}, in an order that is the same on every replica */
+    /** Packed {@link ExportedRows}, in an order that is the same on every replica. */
     public record ExportedEntries(byte[] rows, @Nullable String nextCursor) {}
 
     /** The publishes that make up a closed period's chain, in order. Any replica that has closed it answers. */
