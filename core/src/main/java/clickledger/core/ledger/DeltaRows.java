@@ -34,6 +34,8 @@ public final class DeltaRows {
     }
 
     /**
+     * Packs one row.
+     *
      * @param minute the window, in minutes since 1970
      * @param count how many clicks changed in this way; never negative, whatever the kind
      * @param costMicros their cost; never negative
