@@ -1,0 +1,152 @@
+package clickledger.core.archive;
+
+import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.RawSegment;
+import clickledger.core.ids.SegmentInfo;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A click replica's archive: the replicated manifest, the files on this disk, and the work that gets from a rolled
+ * segment to a listed one. Call it on the loop. It owns the files whose names end in {@code .parquet}.
+ */
+public final class Archive {
+    /** What the archive needs of the replica around it. None of it is called before the constructor returns. */
+    public interface Owner {
+        /** A rolled segment that {@link #rows} doesn't hold. */
+        RawSegment segment(long number);
+
+        /** The stamp of the open segment's first row, or the shard's present stamp if that segment is empty. */
+        long rolledThroughMs();
+
+        /** Proposes an entry that, on every replica, calls {@link #apply}. */
+        CompletableFuture<?> propose(Listing listing);
+    }
+
+    private static final int MAX_UNLISTED_SEGMENTS = 32;
+    private static final int MANIFEST_PAGE_SEGMENTS = 4096;
+    private static final long ROLL_POLL_MS = 20;
+    private static final int ROLL_POLLS = 100;
+
+    private final ReplicaContext context;
+    private final Owner owner;
+    private final Catalog catalog;
+    private final LocalCopies copies;
+    private final Backfill backfill;
+    private @Nullable Lister lister;
+
+    public Archive(ReplicaContext context, ArchiveFormat format, ArchiveState state, Owner owner) {
+        this.context = context;
+        this.owner = owner;
+        catalog = new Catalog(state);
+        copies = new LocalCopies(context, format, catalog, owner::segment);
+        backfill = new Backfill(context, catalog, copies);
+        backfill.wake();
+    }
+
+    /** Call it while applying the entry that rolled the segment. */
+    public void rolled(SegmentInfo segment) {
+        catalog.rolled(segment);
+        wakeLister();
+    }
+
+    public void apply(Listing listing) {
+        for (ArchivedSegment segment : listing.segments()) {
+            if (catalog.list(segment)) {
+                copies.settle(segment);
+            }
+        }
+        backfill.wake();
+        wakeLister();
+    }
+
+    public void leadershipChanged(boolean leading) {
+        if (lister != null) {
+            lister.stop();
+        }
+        lister = leading ? new Lister(context, catalog, owner::propose) : null;
+        wakeLister();
+    }
+
+    /** Answers the archive's own requests, on leader and followers alike, and refuses any other as invalid. */
+    public CompletableFuture<?> handle(Request<?> request) {
+        return switch (request) {
+            case ReadManifest read -> CompletableFuture.completedFuture(manifest(read));
+            case WriteSegment(long number) -> writeOnceRolled(number, ROLL_POLLS);
+            case CopySegment(ArchivedSegment segment, int fromNode) -> copies.copy(segment, fromNode);
+            default ->
+                refuse(
+                        Refusal.Code.INVALID,
+                        "doesn't know the request " + request.getClass().getName());
+        };
+    }
+
+    public ArchivedRows rows() {
+        return copies;
+    }
+
+    /** Every row stamped before this time is in a listed file. */
+    public long archivedThroughMs() {
+        return catalog.firstUnlistedStampMs(owner.rolledThroughMs());
+    }
+
+    public long unlistedSegments() {
+        return catalog.rolledCount() - catalog.listedCount();
+    }
+
+    /** Whether the leader must refuse writes until the archive has caught up. */
+    public boolean backlogged() {
+        return unlistedSegments() > MAX_UNLISTED_SEGMENTS;
+    }
+
+    /** For a checkpoint; take it together with {@link #files}. */
+    public ArchiveState state() {
+        return catalog.state();
+    }
+
+    /** The listed files that this replica holds. */
+    public List<FileRef> files() {
+        return copies.files();
+    }
+
+    /** Later, so that nothing is sent or proposed from within the apply of an entry. */
+    private void wakeLister() {
+        if (lister != null) {
+            context.loop().execute(lister::advance);
+        }
+    }
+
+    private Manifest manifest(ReadManifest read) {
+        List<ArchivedSegment> segments = catalog.overlapping(read, MANIFEST_PAGE_SEGMENTS);
+        List<Long> missing = segments.stream()
+                .map(ArchivedSegment::number)
+                .filter(number -> !copies.holds(number))
+                .toList();
+        return new Manifest(segments, missing, archivedThroughMs(), segments.size() == MANIFEST_PAGE_SEGMENTS);
+    }
+
+    /** A follower learns of the roll a little after the leader, who may ask it at once. */
+    private CompletableFuture<ArchivedSegment> writeOnceRolled(long number, int pollsLeft) {
+        if (number < catalog.listedCount()) {
+            return refuse(Refusal.Code.CONFLICT, "has listed segment " + number + " already");
+        }
+        if (number < catalog.rolledCount()) {
+            return copies.write(number);
+        }
+        if (pollsLeft == 0) {
+            return refuse(Refusal.Code.UNAVAILABLE, "has not reached segment " + number + " on this replica");
+        }
+        CompletableFuture<Integer> later = new CompletableFuture<>();
+        context.loop().schedule(ROLL_POLL_MS, () -> later.complete(pollsLeft - 1));
+        return later.thenCompose(left -> writeOnceRolled(number, left));
+    }
+
+    private <T> CompletableFuture<T> refuse(Refusal.Code code, String problem) {
+        return CompletableFuture.failedFuture(new Refusal(code, context.shard() + " " + problem));
+    }
+}

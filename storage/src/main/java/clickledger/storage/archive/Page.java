@@ -1,0 +1,77 @@
+package clickledger.storage.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.apache.parquet.bytes.ByteBufferInputStream;
+import org.apache.parquet.column.values.ValuesReader;
+import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesReader;
+import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridValuesReader;
+
+/** The decoded values of one page of one column. Rows are numbered within the file. */
+final class Page {
+    private final byte[] bytes;
+    private final BitSet nulls = new BitSet();
+
+    /** An integer column's values, or where each value of a text column ends. */
+    private final long[] numbers;
+
+    private final int textStart;
+    private final int firstRow;
+
+    Page(Column column, byte[] bytes, int firstRow, int rows) throws IOException {
+        this.firstRow = firstRow;
+        this.bytes = bytes;
+        ByteBufferInputStream in = ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes));
+        if (column.optional()) {
+            ValuesReader presence = new RunLengthBitPackingHybridValuesReader(1);
+            presence.initFromPage(rows, in);
+            for (int row = 0; row < rows; row++) {
+                nulls.set(row, presence.readInteger() == 0);
+            }
+        }
+        ValuesReader values = new DeltaBinaryPackingValuesReader();
+        values.initFromPage(rows, in);
+        textStart = (int) in.position();
+        numbers = new long[rows];
+        long textEnd = textStart;
+        for (int row = 0; row < rows; row++) {
+            if (column.text()) {
+                textEnd += nulls.get(row) ? 0 : values.readInteger();
+                numbers[row] = textEnd;
+            } else if (!nulls.get(row)) {
+                numbers[row] = values.readLong();
+            }
+        }
+    }
+
+    int firstRow() {
+        return firstRow;
+    }
+
+    int lastRow() {
+        return firstRow + numbers.length - 1;
+    }
+
+    boolean isNull(int row) {
+        return nulls.get(row - firstRow);
+    }
+
+    long integer(int row) {
+        return numbers[row - firstRow];
+    }
+
+    /** The row of a value in a rising column, or a negative number. */
+    int find(long value) {
+        int index = Arrays.binarySearch(numbers, value);
+        return index < 0 ? index : firstRow + index;
+    }
+
+    String text(int row) {
+        int start = row == firstRow ? textStart : (int) integer(row - 1);
+        return new String(bytes, start, (int) integer(row) - start, UTF_8);
+    }
+}
