@@ -1,0 +1,53 @@
+package clickledger.cluster.config;
+
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Partitions;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Currency;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What creating a cluster decides. Every node keeps the same copy beside its settings.
+ *
+ * @param replicas how many replicas each shard starts with
+ * @param founders the nodes that may bootstrap a shard's group, once
+ */
+public record ClusterDefinition(ClusterSpec spec, int replicas, List<Member> founders, byte[] adminTokenSha256) {
+    /** A new cluster, with a new identity. */
+    public static ClusterDefinition create(
+            Settings settings, List<Member> founders, @Nullable Instant manualClock, byte[] adminTokenSha256) {
+        int nodes = founders.size();
+        int replicas = settings.find(Setting.REPLICAS).orElse(nodes >= 5 ? 5 : Math.min(nodes, 3));
+        if (replicas > nodes) {
+            throw new ConfigException("setting replicas is " + replicas + ", but there are only " + nodes + " nodes");
+        }
+        int shards = settings.find(Setting.SHARDS).orElse(Math.min(nodes, Partitions.COUNT));
+        long createdAtMs = (manualClock == null ? Instant.now() : manualClock).toEpochMilli();
+        Currency currency = settings.get(Setting.BILLING_CURRENCY);
+        BillingCalendar calendar = BillingCalendar.of(
+                settings.get(Setting.BILLING_ZONE),
+                settings.get(Setting.BILLING_GRACE).toMillis(),
+                createdAtMs);
+        ClusterSpec spec = new ClusterSpec(
+                UUID.randomUUID().toString(),
+                createdAtMs,
+                manualClock != null,
+                calendar,
+                currency.getCurrencyCode(),
+                currency.getDefaultFractionDigits(),
+                shards,
+                shards,
+                settings.get(Setting.SALTING),
+                new SecureRandom().nextLong(),
+                settings.get(Setting.SEGMENT_ROWS));
+        return new ClusterDefinition(spec, replicas, founders, adminTokenSha256);
+    }
+
+    public Placement placement() {
+        return new Placement(spec, founders, replicas);
+    }
+}

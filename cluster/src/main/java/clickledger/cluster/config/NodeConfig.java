@@ -1,0 +1,71 @@
+package clickledger.cluster.config;
+
+import clickledger.core.model.ClusterSpec;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Collectors;
+
+/**
+ * One node's configuration folder: the cluster's definition and the node's own settings. It is kept apart from the
+ * data, so that it can vouch for a disk's identity.
+ */
+public record NodeConfig(Path configDir, ClusterDefinition definition, Settings settings) {
+    private static final int FORMAT = 1;
+    private static final String DEFINITION_FILE = "cluster.def";
+    private static final String SETTINGS_FILE = "node.properties";
+
+    public static NodeConfig read(Path configDir) throws IOException {
+        ClusterDefinition definition = Durable.read(configDir.resolve(DEFINITION_FILE), FORMAT, ClusterDefinition.class)
+                .orElseThrow(() -> new ConfigException(
+                        configDir + " is not a node's configuration: it has no " + DEFINITION_FILE));
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(configDir.resolve(SETTINGS_FILE))) {
+            properties.load(reader);
+        }
+        Map<String, String> texts = properties.stringPropertyNames().stream()
+                .collect(Collectors.toMap(name -> name, name -> properties.getProperty(name, "")));
+        return new NodeConfig(configDir, definition, new Settings(texts, Setting.OF_NODE));
+    }
+
+    /** Creates the folder, readable by its owner alone because it holds keys. */
+    public void write() throws IOException {
+        Durable.createDirectories(configDir);
+        Files.setPosixFilePermissions(configDir, PosixFilePermissions.fromString("rwx------"));
+        Properties properties = new Properties();
+        properties.putAll(settings.texts(Setting.OF_NODE));
+        StringWriter text = new StringWriter();
+        properties.store(text, "Settings of this node, read at each start");
+        Durable.replace(configDir.resolve(SETTINGS_FILE), text.toString().getBytes(StandardCharsets.UTF_8));
+        Durable.write(configDir.resolve(DEFINITION_FILE), FORMAT, definition);
+    }
+
+    public int nodeId() {
+        return settings.get(Setting.NODE_ID);
+    }
+
+    /** A relative {@code data.dir} starts at the configuration folder. */
+    public Path dataDir() {
+        return configDir
+                .toAbsolutePath()
+                .resolve(settings.get(Setting.DATA_DIR))
+                .normalize();
+    }
+
+    public ClusterSpec spec() {
+        return definition.spec();
+    }
+
+    public InetSocketAddress listenAddress(Setting<InetSocketAddress> setting) {
+        InetSocketAddress address = settings.get(setting);
+        return new InetSocketAddress(address.getHostString(), address.getPort());
+    }
+}

@@ -1,0 +1,84 @@
+package clickledger.cluster.config;
+
+import clickledger.core.model.ClusterSpec.Salting;
+import clickledger.core.model.Partitions;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.Currency;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * One named setting, and the list of all of them.
+ *
+ * @param fallback the text of the default; empty if the reader of the setting works the default out
+ * @param expected what a right value looks like, for the error message
+ */
+public record Setting<T>(String name, String fallback, String expected, Function<String, T> parser) {
+    public static final Setting<ZoneId> BILLING_ZONE =
+            new Setting<>("billing.zone", "UTC", "a time zone such as Asia/Tokyo", ZoneId::of);
+    public static final Setting<Duration> BILLING_GRACE =
+            duration("billing.grace", "6h15m", Duration.ZERO, Duration.ofDays(7));
+    public static final Setting<Currency> BILLING_CURRENCY =
+            new Setting<>("billing.currency", "USD", "an ISO 4217 code such as USD", SettingText::currency);
+    public static final Setting<Salting> SALTING = choice("salting", "hot", Salting.class);
+    public static final Setting<Integer> SHARDS = number("shards", "", 1, Partitions.COUNT);
+    public static final Setting<Integer> REPLICAS = number("replicas", "", 1, 7);
+    public static final Setting<Integer> SEGMENT_ROWS = number("segment.rows", "1000000", 1000, 4_000_000);
+
+    public static final Setting<Integer> NODE_ID = number("node.id", "", 1, 10_000);
+    public static final Setting<Path> DATA_DIR = new Setting<>("data.dir", "", "a folder", Path::of);
+    public static final Setting<InetSocketAddress> HTTP_LISTEN = address("http.listen");
+    public static final Setting<InetSocketAddress> PEER_LISTEN = address("peer.listen");
+    public static final Setting<Long> MEMORY_HEAP = bytes("memory.heap", "");
+    public static final Setting<Long> MEMORY_IDS = bytes("memory.ids", "");
+    public static final Setting<Long> DISK_RESERVE = bytes("disk.reserve", "1g");
+
+    /** Fixed when the cluster is created. */
+    public static final List<Setting<?>> OF_CLUSTER =
+            List.of(BILLING_ZONE, BILLING_GRACE, BILLING_CURRENCY, SALTING, SHARDS, REPLICAS, SEGMENT_ROWS);
+
+    /** Read from {@code node.properties} at each start. */
+    public static final List<Setting<?>> OF_NODE =
+            List.of(NODE_ID, DATA_DIR, HTTP_LISTEN, PEER_LISTEN, MEMORY_HEAP, MEMORY_IDS, DISK_RESERVE);
+
+    T parse(String text) {
+        try {
+            return parser.apply(text.strip());
+        } catch (IllegalArgumentException | DateTimeException | ArithmeticException _) {
+            throw new ConfigException("setting " + name + " is '" + text + "', but must be " + expected);
+        }
+    }
+
+    private static Setting<Integer> number(String name, String fallback, int min, int max) {
+        return new Setting<>(
+                name,
+                fallback,
+                "a whole number from " + min + " to " + max,
+                text -> SettingText.within(Integer.parseInt(text), min, max));
+    }
+
+    private static Setting<Duration> duration(String name, String fallback, Duration min, Duration max) {
+        return new Setting<>(
+                name,
+                fallback,
+                "a duration such as " + fallback + ", from " + min.toDays() + " to " + max.toDays() + " days",
+                text -> SettingText.within(SettingText.duration(text), min, max));
+    }
+
+    private static Setting<Long> bytes(String name, String fallback) {
+        return new Setting<>(name, fallback, "a size such as 512m or 4g", SettingText::bytes);
+    }
+
+    private static Setting<InetSocketAddress> address(String name) {
+        return new Setting<>(name, "", "an address such as 0.0.0.0:7400", SettingText::address);
+    }
+
+    private static <E extends Enum<E>> Setting<E> choice(String name, String fallback, Class<E> type) {
+        return new Setting<>(
+                name, fallback, "one of " + SettingText.choices(type), text -> SettingText.choice(text, type));
+    }
+}

@@ -1,0 +1,193 @@
+package clickledger.cluster.net;
+
+import clickledger.core.replica.Refusal;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The calls from this node to one other on one lane, over a connection that is opened when needed. */
+final class Link {
+    private static final int CONNECT_TIMEOUT_MS = 1000;
+    private static final long MAX_UNSENT_BYTES = 128 << 20;
+
+    private final EventLoop loop;
+    private final Hello hello;
+    private final Supplier<InetSocketAddress> address;
+    private final @Nullable SslContext tls;
+    private final AtomicLong callIds = new AtomicLong();
+    private final AtomicLong unsentBytes = new AtomicLong();
+
+    // Confined to the loop.
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private @Nullable Channel channel;
+    private boolean connected;
+
+    Link(EventLoop loop, Hello hello, Supplier<InetSocketAddress> address, @Nullable SslContext tls) {
+        this.loop = loop;
+        this.hello = hello;
+        this.address = address;
+        this.tls = tls;
+    }
+
+    CompletableFuture<Object> call(Object request, long timeoutMs) {
+        if (unsentBytes.get() > MAX_UNSENT_BYTES) {
+            throw new Refusal(Refusal.Code.OVERLOADED, "node " + hello.toNode() + " is not keeping up");
+        }
+        Frame frame = Frame.of(callIds.incrementAndGet(), request);
+        CompletableFuture<Object> answer = new CompletableFuture<>();
+        unsentBytes.addAndGet(frame.sizeBytes());
+        try {
+            loop.execute(() -> begin(frame, answer, timeoutMs));
+        } catch (RejectedExecutionException _) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this node is stopping");
+        }
+        return answer;
+    }
+
+    /** Drops a connection that has gone silent, rather than wait for TCP to back off and retry. */
+    void reset() {
+        loop.execute(() -> {
+            if (channel != null) {
+                channel.close();
+            }
+        });
+    }
+
+    private void begin(Frame frame, CompletableFuture<Object> answer, long timeoutMs) {
+        long callId = frame.callId();
+        ScheduledFuture<?> timer =
+                loop.schedule(() -> fail(callId, "did not answer in time"), timeoutMs, TimeUnit.MILLISECONDS);
+        Call call = new Call(frame, answer, timer);
+        calls.put(callId, call);
+        if (channel == null) {
+            connect();
+        } else if (connected) {
+            send(channel, call);
+        }
+    }
+
+    private void connect() {
+        var connecting = new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .handler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel opened) {
+                        if (tls != null) {
+                            opened.pipeline().addLast(tls.newHandler(opened.alloc()));
+                        }
+                        Frame.addCodec(opened.pipeline());
+                        opened.pipeline().addLast(new Answers());
+                    }
+                })
+                .connect(address.get());
+        channel = connecting.channel();
+        connecting.addListener(done -> {
+            if (done.isSuccess()) {
+                opened(connecting.channel());
+            } else {
+                closed("cannot be reached");
+            }
+        });
+    }
+
+    private void opened(Channel opened) {
+        connected = true;
+        opened.closeFuture().addListener(_ -> closed("closed the connection"));
+        opened.writeAndFlush(Frame.of(0, hello));
+        List.copyOf(calls.values()).forEach(call -> send(opened, call));
+    }
+
+    private void send(Channel to, Call call) {
+        Frame frame = call.unsent;
+        if (frame != null) {
+            call.unsent = null;
+            int sizeBytes = frame.sizeBytes();
+            to.writeAndFlush(frame).addListener(_ -> unsentBytes.addAndGet(-sizeBytes));
+        }
+    }
+
+    private void closed(String why) {
+        channel = null;
+        connected = false;
+        new ArrayList<>(calls.keySet()).forEach(callId -> fail(callId, why));
+    }
+
+    private void fail(long callId, String why) {
+        Call call = end(callId);
+        if (call != null) {
+            Refusal.Code code = call.unsent == null ? Refusal.Code.UNKNOWN : Refusal.Code.UNAVAILABLE;
+            if (call.unsent != null) {
+                unsentBytes.addAndGet(-call.unsent.sizeBytes());
+                call.unsent = null;
+            }
+            call.answer.completeExceptionally(new Refusal(code, "node " + hello.toNode() + " " + why));
+        }
+    }
+
+    private @Nullable Call end(long callId) {
+        Call call = calls.remove(callId);
+        if (call != null) {
+            call.timer.cancel(false);
+        }
+        return call;
+    }
+
+    private static final class Call {
+        final CompletableFuture<Object> answer;
+        final ScheduledFuture<?> timer;
+
+        @Nullable
+        Frame unsent;
+
+        Call(Frame frame, CompletableFuture<Object> answer, ScheduledFuture<?> timer) {
+            this.unsent = frame;
+            this.answer = answer;
+            this.timer = timer;
+        }
+    }
+
+    private final class Answers extends SimpleChannelInboundHandler<Frame> {
+        Answers() {
+            super(Frame.class);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            Object message = frame.message();
+            Call call = end(frame.callId());
+            if (call == null) {
+                return;
+            }
+            if (message instanceof Refused refused) {
+                call.answer.completeExceptionally(new Refusal(refused.code(), refused.message()));
+            } else {
+                call.answer.complete(message);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            PeerTransport.drop(context, cause);
+        }
+    }
+}

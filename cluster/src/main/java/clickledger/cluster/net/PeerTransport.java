@@ -1,0 +1,215 @@
+package clickledger.cluster.net;
+
+import clickledger.cluster.config.SettingText;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All traffic between nodes, Raft's and file copies included, on one TCP port. It has its own threads, so that a flood
+ * of client requests cannot delay a heartbeat.
+ */
+public final class PeerTransport implements Transport, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
+
+    private final int self;
+    private final String clusterId;
+    private final Directory directory;
+    private final @Nullable Tls tls;
+    private final EventLoopGroup threads;
+    private final Map<Route, Link> links = new ConcurrentHashMap<>();
+    private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new ConcurrentHashMap<>();
+
+    /** Both ends of mutual TLS. */
+    public record Tls(SslContext server, SslContext client) {}
+
+    private record Route(int node, Request.Lane lane) {}
+
+    public PeerTransport(int self, String clusterId, Directory directory, @Nullable Tls tls) {
+        this.self = self;
+        this.clusterId = clusterId;
+        this.directory = directory;
+        this.tls = tls;
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+        threads = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("peer", true), NioIoHandler.newFactory());
+    }
+
+    /** Starts to accept connections. A request whose handler is not there yet is refused. */
+    public void listen(InetSocketAddress address) throws IOException {
+        var bound = new ServerBootstrap()
+                .group(threads)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel accepted) {
+                        if (tls != null) {
+                            accepted.pipeline().addLast(tls.server().newHandler(accepted.alloc()));
+                        }
+                        Frame.addCodec(accepted.pipeline());
+                        accepted.pipeline().addLast(new Requests());
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + address + ": " + bound.cause().getMessage());
+        }
+    }
+
+    @Override
+    public int self() {
+        return self;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A handler is registered with its request's answer type.
+    public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
+        try {
+            CompletableFuture<?> answer = node == self
+                    ? bounded(dispatch(self, request), timeoutMs)
+                    : links.computeIfAbsent(new Route(node, request.lane()), this::newLink)
+                            .call(request, timeoutMs);
+            return (CompletableFuture<R>) answer;
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
+        handlers.put(type, (from, request) -> handler.handle(from, type.cast(request)));
+    }
+
+    /** Drops the connections to a node that has gone silent, failing their calls. */
+    void reset(int node) {
+        links.forEach((route, link) -> {
+            if (route.node() == node) {
+                link.reset();
+            }
+        });
+    }
+
+    /** Makes an answer that is worked out on this node fail as a remote one would: with a refusal, and in time. */
+    CompletableFuture<?> bounded(CompletableFuture<?> answer, long timeoutMs) {
+        return answer.copy()
+                .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException
+                                ? new Refusal(Refusal.Code.UNKNOWN, "node " + self + " did not answer in time")
+                                : refusal(failure)));
+    }
+
+    /** For short tasks that never block. */
+    ScheduledExecutorService timers() {
+        return threads;
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    static void drop(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("dropping the peer connection {}: {}", context.channel().remoteAddress(), cause.toString());
+        }
+        context.close();
+    }
+
+    private Link newLink(Route route) {
+        if (directory.find(route.node()).isEmpty()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + route.node() + " is not a member");
+        }
+        return new Link(
+                threads.next(),
+                new Hello(Hello.PROTOCOL, clusterId, self, route.node()),
+                () -> SettingText.address(directory.lastKnown(route.node()).peerAddress()),
+                tls == null ? null : tls.client());
+    }
+
+    private CompletableFuture<?> dispatch(int fromNode, Object request) {
+        var handler = handlers.get(request.getClass());
+        try {
+            if (handler == null) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + self + " is starting");
+            }
+            return handler.apply(fromNode, request);
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static Refusal refusal(Throwable failure) {
+        if (!(Refusal.unwrap(failure) instanceof Refusal)) {
+            LOG.warn("a request failed", Refusal.unwrap(failure));
+        }
+        return Refusal.of(failure);
+    }
+
+    private final class Requests extends SimpleChannelInboundHandler<Frame> {
+        private int fromNode;
+
+        Requests() {
+            super(Frame.class);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            if (!context.channel().isActive()) {
+                return;
+            }
+            if (fromNode == 0) {
+                fromNode = greet(frame.message());
+                return;
+            }
+            long callId = frame.callId();
+            CompletableFuture.completedFuture(frame)
+                    .thenCompose(request -> dispatch(fromNode, request.message()))
+                    .thenApply(answer -> Frame.of(callId, answer))
+                    .exceptionally(failure -> refused(callId, refusal(failure)))
+                    .thenAccept(context::writeAndFlush);
+        }
+
+        private static Frame refused(long callId, Refusal refusal) {
+            return Frame.of(callId, new Refused(refusal.code(), String.valueOf(refusal.getMessage())));
+        }
+
+        private int greet(Object message) {
+            if (message instanceof Hello hello
+                    && hello.equals(new Hello(Hello.PROTOCOL, clusterId, hello.fromNode(), self))) {
+                return hello.fromNode();
+            }
+            throw new IllegalStateException(
+                    "this is node " + self + " of cluster " + clusterId + ", but the caller said " + message);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            drop(context, cause);
+        }
+    }
+}

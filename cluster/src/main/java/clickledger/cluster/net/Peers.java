@@ -1,0 +1,216 @@
+package clickledger.cluster.net;
+
+import clickledger.cluster.config.Member;
+import clickledger.cluster.host.ReplicaReport;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node knows of the others, from heartbeats: who is up, what each hosts and leads, and their clocks. It
+ * needs no quorum. Apart from the clocks it gives hints only; a wrong one costs a retry.
+ */
+public final class Peers {
+    private static final long MIN_INTERVAL_MS = 500;
+    private static final long INTERVAL_PER_NODE_MS = 20;
+    private static final long TIMEOUT_MS = 2000;
+
+    private final PeerTransport transport;
+    private final Directory directory;
+    private final InstantSource wallClock;
+    private final ClockGuard clockGuard;
+    private final long bootId = ThreadLocalRandom.current().nextLong();
+    private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
+    private final Map<Integer, Boolean> answering = new ConcurrentHashMap<>();
+    private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
+    private final AtomicBoolean announcing = new AtomicBoolean();
+    private volatile Supplier<@Nullable List<ReplicaReport>> ownReports = () -> null;
+    private volatile Map<ShardId, Integer> leaders = Map.of();
+    private long sequence;
+
+    /** How a node is doing. */
+    public enum State {
+        READY,
+        CATCHING_UP,
+        DOWN
+    }
+
+    /** A node as last heard. One that is down has no replicas. */
+    public record NodeView(Member member, State state, List<ReplicaReport> replicas) {}
+
+    /** Sent to each peer, which answers with its own. */
+    record Heartbeat(long bootId, long sequence, long wallMs, boolean started, List<ReplicaReport> replicas)
+            implements Request<Heartbeat> {
+        @Override
+        public Lane lane() {
+            return Lane.URGENT;
+        }
+    }
+
+    public Peers(PeerTransport transport, Directory directory, InstantSource wallClock) {
+        this.transport = transport;
+        this.directory = directory;
+        this.wallClock = wallClock;
+        clockGuard = new ClockGuard(transport.self(), wallClock, Peers::elapsedMs);
+        transport.serve(Heartbeat.class, (from, heartbeat) -> {
+            note(from, heartbeat);
+            return CompletableFuture.completedFuture(ownHeartbeat());
+        });
+        transport.timers().execute(this::beatForever);
+    }
+
+    /** Names the source of this node's replica reports. Until then the node is catching up. */
+    public void report(Supplier<List<ReplicaReport>> reports) {
+        ownReports = reports;
+        announce();
+    }
+
+    /** Sends this node's reports to all the others now, because a replica's role has changed. */
+    public void announce() {
+        if (announcing.compareAndSet(false, true) && !transport.timers().isShutdown()) {
+            transport.timers().execute(() -> {
+                announcing.set(false);
+                beat();
+            });
+        }
+    }
+
+    public int self() {
+        return transport.self();
+    }
+
+    public Directory directory() {
+        return directory;
+    }
+
+    public List<NodeView> nodes() {
+        return directory.members().stream().map(this::view).toList();
+    }
+
+    public boolean isUp(int node) {
+        return node == self() || answering.getOrDefault(node, false);
+    }
+
+    /** The node that claims to lead the shard in the highest term, among those that answer. */
+    public OptionalInt leader(ShardId shard) {
+        Integer node = leaders.get(shard);
+        return node == null ? OptionalInt.empty() : OptionalInt.of(node);
+    }
+
+    public void onLeadersChanged(Runnable listener) {
+        leaderListeners.add(listener);
+    }
+
+    /** The wall clock, if it is within 2 s of a majority of the voters' clocks. */
+    public OptionalLong trustedNowMs(List<Integer> voters) {
+        return clockGuard.trustedNowMs(voters);
+    }
+
+    private NodeView view(Member member) {
+        Heartbeat heartbeat = latest.get(member.id());
+        if (heartbeat == null || !isUp(member.id())) {
+            return new NodeView(member, State.DOWN, List.of());
+        }
+        boolean ready = heartbeat.started() && heartbeat.replicas().stream().allMatch(ReplicaReport::serving);
+        return new NodeView(member, ready ? State.READY : State.CATCHING_UP, heartbeat.replicas());
+    }
+
+    private void beatForever() {
+        long intervalMs = Math.max(
+                MIN_INTERVAL_MS, INTERVAL_PER_NODE_MS * directory.members().size());
+        transport.timers().schedule(this::beatForever, intervalMs, TimeUnit.MILLISECONDS);
+        beat();
+    }
+
+    private void beat() {
+        Heartbeat own = ownHeartbeat();
+        note(self(), own);
+        for (Member member : directory.members()) {
+            if (member.id() != self()) {
+                ping(member.id(), own);
+            }
+        }
+    }
+
+    private void ping(int node, Heartbeat own) {
+        long sentMs = elapsedMs();
+        transport.call(node, own, TIMEOUT_MS).whenComplete((answer, failure) -> {
+            boolean wasUp = Boolean.TRUE.equals(answering.put(node, failure == null));
+            if (failure == null) {
+                clockGuard.heard(node, answer.wallMs(), sentMs);
+                note(node, answer);
+            } else if (elapsedMs() - sentMs >= TIMEOUT_MS) {
+                transport.reset(node);
+            }
+            if (wasUp != (failure == null)) {
+                findLeaders();
+            }
+        });
+    }
+
+    /** Numbered under the lock, so that a higher sequence never carries older reports. */
+    private synchronized Heartbeat ownHeartbeat() {
+        List<ReplicaReport> reports = ownReports.get();
+        return new Heartbeat(
+                bootId, ++sequence, wallClock.millis(), reports != null, reports == null ? List.of() : reports);
+    }
+
+    private void note(int node, Heartbeat heartbeat) {
+        boolean[] claimsChanged = {false};
+        latest.compute(node, (_, known) -> {
+            if (known != null && known.bootId() == heartbeat.bootId() && known.sequence() > heartbeat.sequence()) {
+                return known;
+            }
+            claimsChanged[0] = known == null || !claims(known).equals(claims(heartbeat));
+            return heartbeat;
+        });
+        if (claimsChanged[0]) {
+            findLeaders();
+        }
+    }
+
+    private static Map<ShardId, Long> claims(Heartbeat heartbeat) {
+        Map<ShardId, Long> terms = new HashMap<>();
+        for (ReplicaReport replica : heartbeat.replicas()) {
+            if (replica.leading()) {
+                terms.put(replica.shard(), replica.term());
+            }
+        }
+        return terms;
+    }
+
+    private void findLeaders() {
+        synchronized (leaderListeners) {
+            Map<ShardId, Long> terms = new HashMap<>();
+            Map<ShardId, Integer> found = new HashMap<>();
+            latest.forEach((node, heartbeat) -> claims(heartbeat).forEach((shard, term) -> {
+                if (isUp(node) && term > terms.getOrDefault(shard, -1L)) {
+                    terms.put(shard, term);
+                    found.put(shard, node);
+                }
+            }));
+            if (found.equals(leaders)) {
+                return;
+            }
+            leaders = found;
+        }
+        leaderListeners.forEach(Runnable::run);
+    }
+
+    static long elapsedMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

@@ -1,0 +1,167 @@
+package clickledger.cluster.net;
+
+import clickledger.cluster.host.ReplicaHost;
+import clickledger.core.io.Wire;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a request to a shard's leader, wherever that is, and follows the leader when it changes. */
+public final class Router implements Shards {
+    private static final long FIRST_PAUSE_MS = 10;
+    private static final long MAX_PAUSE_MS = 200;
+
+    private final PeerTransport transport;
+    private final Peers peers;
+    private final Set<LeaderCall<?>> unanswered = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable ReplicaHost host;
+
+    /** A request for another node's replica. */
+    record ToReplica(ShardId shard, String type, byte[] body, Lane lane) implements Request<Object> {}
+
+    public Router(PeerTransport transport, Peers peers) {
+        this.transport = transport;
+        this.peers = peers;
+        transport.serve(ToReplica.class, (_, message) -> {
+            Request<?> request = (Request<?>) Wire.decode(message.body(), Frame.recordClass(message.type()));
+            return handleHere(message.shard(), request).thenApply(answer -> answer);
+        });
+        peers.onLeadersChanged(() -> unanswered.forEach(LeaderCall::followLeader));
+    }
+
+    /** Starts to hand requests to this node's replicas, and to tell the other nodes about them. */
+    public void attach(ReplicaHost replicas) {
+        host = replicas;
+        peers.report(replicas::reports);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
+        LeaderCall<R> call = new LeaderCall<>(shard, request, Peers.elapsedMs() + timeoutMs);
+        unanswered.add(call);
+        call.attempt(0);
+        return call.answer.whenComplete((_, _) -> unanswered.remove(call));
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A replica answers each request with its answer type.
+    public <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs) {
+        if (node == transport.self()) {
+            return (CompletableFuture<R>) transport.bounded(handleHere(shard, request), timeoutMs);
+        }
+        ToReplica message = new ToReplica(shard, request.getClass().getName(), Wire.encode(request), request.lane());
+        return (CompletableFuture<R>) transport.call(node, message, timeoutMs);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
+        return transport.call(node, request, timeoutMs);
+    }
+
+    @Override
+    public List<Integer> servingNodes(ShardId shard) {
+        return peers.nodes().stream()
+                .filter(node -> node.replicas().stream()
+                        .anyMatch(replica -> replica.shard().equals(shard) && replica.serving()))
+                .map(node -> node.member().id())
+                .toList();
+    }
+
+    private CompletableFuture<?> handleHere(ShardId shard, Request<?> request) {
+        ReplicaHost replicas = host;
+        return replicas == null
+                ? CompletableFuture.failedFuture(
+                        new Refusal(Refusal.Code.UNAVAILABLE, "node " + transport.self() + " is starting"))
+                : replicas.handle(shard, request);
+    }
+
+    /** One request's tries. Only the newest try may fail the call, though any may answer it. */
+    private final class LeaderCall<R> {
+        final CompletableFuture<R> answer = new CompletableFuture<>();
+        private final ShardId shard;
+        private final Request<R> request;
+        private final long deadlineMs;
+        private int tries;
+        private OptionalInt asked = OptionalInt.empty();
+        private boolean inFlight;
+        private boolean maybeStored;
+
+        LeaderCall(ShardId shard, Request<R> request, long deadlineMs) {
+            this.shard = shard;
+            this.request = request;
+            this.deadlineMs = deadlineMs;
+        }
+
+        /** Doesn't wait for a deposed leader, which may be paused or cut off. */
+        void followLeader() {
+            int seen;
+            synchronized (this) {
+                OptionalInt leader = peers.leader(shard);
+                if (tries == 0 || leader.isEmpty() || leader.equals(asked)) {
+                    return;
+                }
+                seen = tries;
+            }
+            attempt(seen);
+        }
+
+        /** Tries again, unless another try has begun since the caller saw {@code triesSeen}. */
+        void attempt(int triesSeen) {
+            OptionalInt leader;
+            synchronized (this) {
+                if (tries != triesSeen || answer.isDone()) {
+                    return;
+                }
+                tries++;
+                leader = peers.leader(shard);
+                asked = leader;
+                maybeStored |= inFlight;
+                inFlight = leader.isPresent();
+            }
+            if (leader.isEmpty()) {
+                failed(triesSeen + 1, new Refusal(Refusal.Code.UNAVAILABLE, shard + " has no leader in reach"));
+                return;
+            }
+            callReplica(leader.getAsInt(), shard, request, Math.max(1, deadlineMs - Peers.elapsedMs()))
+                    .whenComplete((value, failure) -> {
+                        if (failure == null) {
+                            answer.complete(value);
+                        } else {
+                            failed(triesSeen + 1, Refusal.of(failure));
+                        }
+                    });
+        }
+
+        private void failed(int attempt, Refusal refusal) {
+            boolean unsure;
+            synchronized (this) {
+                if (attempt != tries) {
+                    return;
+                }
+                inFlight = false;
+                maybeStored |= refusal.code() == Refusal.Code.UNKNOWN;
+                unsure = maybeStored;
+            }
+            long pauseMs = Math.min(MAX_PAUSE_MS, FIRST_PAUSE_MS * attempt);
+            Refusal.Code code = refusal.code() == Refusal.Code.NOT_LEADER ? Refusal.Code.UNAVAILABLE : refusal.code();
+            boolean passing = code == Refusal.Code.UNAVAILABLE || code == Refusal.Code.UNKNOWN;
+            if (passing
+                    && Peers.elapsedMs() + pauseMs < deadlineMs
+                    && !transport.timers().isShutdown()) {
+                transport.timers().schedule(() -> attempt(attempt), pauseMs, TimeUnit.MILLISECONDS);
+                return;
+            }
+            boolean claimsNotStored = code == Refusal.Code.UNAVAILABLE || code == Refusal.Code.OVERLOADED;
+            answer.completeExceptionally(new Refusal(
+                    unsure && claimsNotStored ? Refusal.Code.UNKNOWN : code, String.valueOf(refusal.getMessage())));
+        }
+    }
+}

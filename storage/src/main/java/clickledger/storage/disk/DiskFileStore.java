@@ -1,0 +1,160 @@
+package clickledger.storage.disk;
+
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileStore;
+import clickledger.core.replica.Refusal;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A folder of immutable files, of which a bounded number are open at a time. */
+public final class DiskFileStore implements FileStore, AutoCloseable {
+    private static final String DRAFT_SUFFIX = ".draft";
+    private static final int MAX_OPEN_FILES = 1024;
+    private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
+
+    /** Large reads go in pieces, because the JDK keeps a native buffer of the largest read for each thread. */
+    private static final int MAX_READ_BYTES = 1 << 20;
+
+    private final Path directory;
+    private final LoadingCache<String, FileChannel> open;
+
+    /** Tells a reader that lost a race with {@link #delete} from one whose file went missing. */
+    private final Cache<String, Boolean> justDeleted =
+            Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
+
+    /** Creates the folder if need be, and discards files that an earlier process left unfinished. */
+    public DiskFileStore(Path directory) {
+        this.directory = directory;
+        open = Caffeine.newBuilder()
+                .maximumSize(MAX_OPEN_FILES)
+                .executor(Runnable::run)
+                .<String, FileChannel>removalListener((_, channel, _) -> closeChannel(channel))
+                .build(this::openChannel);
+        try {
+            Durable.createDirectories(directory);
+            try (DirectoryStream<Path> drafts = Files.newDirectoryStream(directory, "*" + DRAFT_SUFFIX)) {
+                for (Path draft : drafts) {
+                    Files.deleteIfExists(draft);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open " + directory, e);
+        }
+    }
+
+    public Path directory() {
+        return directory;
+    }
+
+    @Override
+    public Sink create(String name) {
+        try {
+            return new DiskSink(path(name + "." + UUID.randomUUID() + DRAFT_SUFFIX), path(name), () -> {
+                justDeleted.invalidate(name);
+                forget(name);
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot create " + path(name), e);
+        }
+    }
+
+    @Override
+    public void read(String name, long position, byte[] into, int offset, int length) {
+        for (int done = 0; done < length; ) {
+            FileChannel channel = open.get(name);
+            try {
+                ByteBuffer piece = ByteBuffer.wrap(into, offset + done, Math.min(length - done, MAX_READ_BYTES));
+                int read = channel.read(piece, position + done);
+                if (read < 0) {
+                    throw new DamagedFileException(name, "it is too short");
+                }
+                done += read;
+            } catch (ClosedByInterruptException e) {
+                throw new UncheckedIOException(e);
+            } catch (ClosedChannelException _) {
+                open.asMap().remove(name, channel);
+            } catch (IOException e) {
+                throw new DamagedFileException(name, e.toString());
+            }
+        }
+    }
+
+    /** Makes the next read open the file anew, so that it notices one that was removed or replaced from outside. */
+    public void forget(String name) {
+        open.invalidate(name);
+    }
+
+    @Override
+    public List<String> list() {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> !name.endsWith(DRAFT_SUFFIX))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list " + directory, e);
+        }
+    }
+
+    @Override
+    public void delete(String name) {
+        justDeleted.put(name, true);
+        try {
+            Files.deleteIfExists(path(name));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete " + path(name), e);
+        }
+        forget(name);
+    }
+
+    @Override
+    public void close() {
+        open.invalidateAll();
+    }
+
+    private Path path(String name) {
+        if (!FILE_NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("not a file name: " + name);
+        }
+        return directory.resolve(name);
+    }
+
+    private FileChannel openChannel(String name) {
+        try {
+            return FileChannel.open(path(name));
+        } catch (NoSuchFileException _) {
+            throw justDeleted.getIfPresent(name) == null
+                    ? new DamagedFileException(name, "it is missing")
+                    : new Refusal(Refusal.Code.UNAVAILABLE, name + " was retired while it was being read");
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open " + path(name), e);
+        }
+    }
+
+    private static void closeChannel(@Nullable FileChannel channel) {
+        try {
+            if (channel != null) {
+                channel.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

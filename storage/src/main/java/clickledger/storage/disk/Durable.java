@@ -1,0 +1,95 @@
+package clickledger.storage.disk;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.Wire;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/** Changes to the file system that survive a power cut whole or not at all. */
+public final class Durable {
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    private Durable() {}
+
+    /** Replaces a small file with a record, stored as a CRC-32C, a format version and CBOR. */
+    public static void write(Path file, int version, Object value) throws IOException {
+        byte[] body = Wire.encode(value);
+        ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + body.length);
+        content.putInt(0).putInt(version).put(body).putInt(0, checksum(content.array()));
+        replace(file, content.array());
+    }
+
+    /**
+     * Reads what {@link #write} stored, or nothing if there is no such file.
+     *
+     * @throws DamagedFileException if it fails its checksum
+     * @throws IOException if its format is newer than {@code version}
+     */
+    public static <T> Optional<T> read(Path file, int version, Class<T> type) throws IOException {
+        byte[] content;
+        try {
+            content = Files.readAllBytes(file);
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        }
+        ByteBuffer header = ByteBuffer.wrap(content);
+        if (content.length < HEADER_BYTES || header.getInt() != checksum(content)) {
+            throw new DamagedFileException(file.toString(), "it fails its checksum");
+        }
+        int stored = header.getInt();
+        if (stored > version) {
+            throw new IOException(file + " has format " + stored + ", which needs a newer clickledger");
+        }
+        return Optional.of(Wire.decode(Arrays.copyOfRange(content, HEADER_BYTES, content.length), type));
+    }
+
+    public static void replace(Path file, byte[] content) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        try (FileChannel channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
+            Channels.newOutputStream(channel).write(content);
+            channel.force(false);
+        }
+        move(draft, file);
+    }
+
+    /** Renames within one folder. */
+    public static void move(Path from, Path to) throws IOException {
+        Files.move(from, to, ATOMIC_MOVE);
+        syncDirectory(to.toAbsolutePath().resolveSibling(""));
+    }
+
+    public static void createDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            syncDirectory(parent);
+        }
+    }
+
+    public static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static int checksum(byte[] content) {
+        CRC32C crc = new CRC32C();
+        crc.update(content, Integer.BYTES, content.length - Integer.BYTES);
+        return (int) crc.getValue();
+    }
+}
