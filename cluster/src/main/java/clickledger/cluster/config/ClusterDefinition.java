@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Currency;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +16,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replicas how many replicas each shard starts with
  * @param founders the nodes that may bootstrap a shard's group, once
+ * @param local whether it runs on one machine's loopback address, without TLS
+ * @param settings the cluster settings as they were given
  */
-public record ClusterDefinition(ClusterSpec spec, int replicas, List<Member> founders, byte[] adminTokenSha256) {
+public record ClusterDefinition(
+        ClusterSpec spec,
+        int replicas,
+        List<Member> founders,
+        byte[] adminTokenSha256,
+        boolean local,
+        SortedMap<String, String> settings) {
     /** A new cluster, with a new identity. */
     public static ClusterDefinition create(
-            Settings settings, List<Member> founders, @Nullable Instant manualClock, byte[] adminTokenSha256) {
+            Settings settings,
+            List<Member> founders,
+            @Nullable Instant manualClock,
+            byte[] adminTokenSha256,
+            boolean local) {
         int nodes = founders.size();
         int replicas = settings.find(Setting.REPLICAS).orElse(nodes >= 5 ? 5 : Math.min(nodes, 3));
         if (replicas > nodes) {
@@ -44,7 +57,8 @@ public record ClusterDefinition(ClusterSpec spec, int replicas, List<Member> fou
                 settings.get(Setting.SALTING),
                 new SecureRandom().nextLong(),
                 settings.get(Setting.SEGMENT_ROWS));
-        return new ClusterDefinition(spec, replicas, founders, adminTokenSha256);
+        return new ClusterDefinition(
+                spec, replicas, founders, adminTokenSha256, local, settings.texts(Setting.OF_CLUSTER));
     }
 
     public Placement placement() {

@@ -2,9 +2,11 @@ package clickledger.cluster.config;
 
 import clickledger.core.model.ClusterSpec;
 import clickledger.storage.disk.Durable;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +22,8 @@ import java.util.stream.Collectors;
  */
 public record NodeConfig(Path configDir, ClusterDefinition definition, Settings settings) {
     private static final int FORMAT = 1;
+    private static final long MIN_HEAP_BYTES = 256L << 20;
+    private static final long MAX_HEAP_BYTES = 4L << 30;
     private static final String DEFINITION_FILE = "cluster.def";
     private static final String SETTINGS_FILE = "node.properties";
 
@@ -62,6 +66,38 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
 
     public ClusterSpec spec() {
         return definition.spec();
+    }
+
+    /** Whether a setting of the cluster or of the node has this value. */
+    public boolean hasSetting(String name, String text) {
+        for (Setting<?> setting : Setting.OF_CLUSTER) {
+            if (setting.name().equals(name)) {
+                return new Settings(definition.settings(), Setting.OF_CLUSTER).has(setting, text);
+            }
+        }
+        return Setting.OF_NODE.stream().anyMatch(setting -> setting.name().equals(name) && settings.has(setting, text));
+    }
+
+    public long heapBytes() {
+        return settings.find(Setting.MEMORY_HEAP).orElseGet(() -> defaultHeapBytes(machineMemoryBytes()));
+    }
+
+    /** The memory for the id fingerprints of all this node's click shards together. */
+    public long idBytes() {
+        return settings.find(Setting.MEMORY_IDS).orElseGet(() -> defaultIdBytes(machineMemoryBytes()));
+    }
+
+    public static long defaultHeapBytes(long memoryBytes) {
+        return Math.clamp(memoryBytes / 4, MIN_HEAP_BYTES, MAX_HEAP_BYTES);
+    }
+
+    /** Half of the memory, since it is taken only as ids arrive; the rest is for the heap and the page cache. */
+    public static long defaultIdBytes(long memoryBytes) {
+        return memoryBytes / 2;
+    }
+
+    public static long machineMemoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     public InetSocketAddress listenAddress(Setting<InetSocketAddress> setting) {

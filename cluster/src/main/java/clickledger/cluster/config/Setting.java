@@ -33,6 +33,10 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Path> DATA_DIR = new Setting<>("data.dir", "", "a folder", Path::of);
     public static final Setting<InetSocketAddress> HTTP_LISTEN = address("http.listen");
     public static final Setting<InetSocketAddress> PEER_LISTEN = address("peer.listen");
+    public static final Setting<TlsEnd> HTTP_TLS = choice("http.tls", "node", TlsEnd.class);
+    public static final Setting<Path> HTTP_CERTIFICATE =
+            new Setting<>("http.certificate", "node.pem", "a PEM file", Path::of);
+    public static final Setting<Path> HTTP_KEY = new Setting<>("http.key", "node.key", "a PKCS #8 PEM file", Path::of);
     public static final Setting<Long> MEMORY_HEAP = bytes("memory.heap", "");
     public static final Setting<Long> MEMORY_IDS = bytes("memory.ids", "");
     public static final Setting<Long> DISK_RESERVE = bytes("disk.reserve", "1g");
@@ -42,8 +46,23 @@ public record Setting<T>(String name, String fallback, String expected, Function
             List.of(BILLING_ZONE, BILLING_GRACE, BILLING_CURRENCY, SALTING, SHARDS, REPLICAS, SEGMENT_ROWS);
 
     /** Read from {@code node.properties} at each start. */
-    public static final List<Setting<?>> OF_NODE =
-            List.of(NODE_ID, DATA_DIR, HTTP_LISTEN, PEER_LISTEN, MEMORY_HEAP, MEMORY_IDS, DISK_RESERVE);
+    public static final List<Setting<?>> OF_NODE = List.of(
+            NODE_ID,
+            DATA_DIR,
+            HTTP_LISTEN,
+            PEER_LISTEN,
+            HTTP_TLS,
+            HTTP_CERTIFICATE,
+            HTTP_KEY,
+            MEMORY_HEAP,
+            MEMORY_IDS,
+            DISK_RESERVE);
+
+    /** Who ends the TLS connections of clients. */
+    public enum TlsEnd {
+        NODE,
+        PROXY
+    }
 
     T parse(String text) {
         try {

@@ -32,6 +32,10 @@ public final class Settings {
         return find(setting).orElseThrow(() -> new ConfigException("setting " + setting.name() + " is missing"));
     }
 
+    boolean has(Setting<?> setting, String text) {
+        return find(setting).equals(Optional.of(setting.parse(text)));
+    }
+
     /** The texts that were given for some of the settings. */
     public SortedMap<String, String> texts(List<Setting<?>> wanted) {
         SortedMap<String, String> chosen = new TreeMap<>(texts);

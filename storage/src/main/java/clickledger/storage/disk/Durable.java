@@ -15,13 +15,19 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /** Changes to the file system that survive a power cut whole or not at all. */
 public final class Durable {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
     private Durable() {}
 
@@ -57,9 +63,10 @@ public final class Durable {
         return Optional.of(Wire.decode(Arrays.copyOfRange(content, HEADER_BYTES, content.length), type));
     }
 
+    /** Replaces a small file with one that only its owner can read, since some hold secrets. */
     public static void replace(Path file, byte[] content) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
-        try (FileChannel channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
+        try (FileChannel channel = FileChannel.open(draft, Set.of(CREATE, WRITE, TRUNCATE_EXISTING), OWNER_ONLY)) {
             Channels.newOutputStream(channel).write(content);
             channel.force(false);
         }

@@ -1,0 +1,54 @@
+package clickledger.cli;
+
+import clickledger.cli.local.LocalCommand;
+import clickledger.cli.node.InitCommand;
+import clickledger.core.replica.Refusal;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code clickledger} command. A failure exits non-zero with one line that names the cause. */
+@Command(
+        name = "clickledger",
+        description = "Counts and bills ad clicks, exactly.",
+        version = "clickledger 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            LocalCommand.class,
+            InitCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    public static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((wrong, _) -> {
+                    CommandLine command = wrong.getCommandLine();
+                    String help = command.getCommandSpec().qualifiedName() + " --help";
+                    command.getErr().println("clickledger: " + wrong.getMessage() + " (see " + help + ")");
+                    return CommandLine.ExitCode.USAGE;
+                })
+                .setExecutionExceptionHandler((failure, command, _) -> {
+                    command.getErr().println("clickledger: " + describe(Refusal.unwrap(failure)));
+                    return CommandLine.ExitCode.SOFTWARE;
+                });
+    }
+
+    private static String describe(Throwable failure) {
+        String message = failure.getMessage();
+        return switch (failure) {
+            case NoSuchFileException _ -> "no such file: " + message;
+            case AccessDeniedException _ -> "permission denied: " + message;
+            default -> message == null ? failure.toString() : message.replace('\n', ' ');
+        };
+    }
+}

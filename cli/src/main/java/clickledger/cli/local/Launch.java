@@ -1,0 +1,19 @@
+package clickledger.cli.local;
+
+import clickledger.cli.Main;
+import java.util.List;
+
+/**
+ * How to start a local node's process.
+ *
+ * @param prefix a command that replaces itself with the JVM, such as {@code taskset}
+ * @param mainClass is given {@code node --config DIR}
+ */
+public record Launch(List<String> prefix, List<String> jvmOptions, String mainClass) {
+    public static final Launch PLAIN = new Launch(List.of(), List.of(), Main.class.getName());
+
+    /** On the given cores, written as for {@code taskset}. */
+    public Launch onCores(String cores) {
+        return new Launch(List.of("taskset", "-c", cores), jvmOptions, mainClass);
+    }
+}

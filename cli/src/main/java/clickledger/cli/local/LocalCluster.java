@@ -1,0 +1,201 @@
+package clickledger.cli.local;
+
+import clickledger.cli.node.Founding;
+import clickledger.cli.node.NodeAddress;
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster of processes on this machine's loopback address, kept in one folder. */
+public final class LocalCluster {
+    private static final String HOST = "127.0.0.1";
+    private static final String NODE_PREFIX = "node-";
+    private static final Duration START_LIMIT = Duration.ofMinutes(3);
+    private static final int PROBE_TIMEOUT_MS = 2000;
+
+    private final Path directory;
+
+    private LocalCluster(Path directory) throws IOException {
+        this.directory = directory.toRealPath();
+    }
+
+    public static boolean exists(Path directory) {
+        return Files.exists(directory.resolve(Founding.ADMIN_TOKEN_FILE));
+    }
+
+    public static LocalCluster open(Path directory) throws IOException {
+        if (!exists(directory)) {
+            throw new ConfigException(directory + " holds no local cluster; create one with: clickledger local up");
+        }
+        return new LocalCluster(directory);
+    }
+
+    /** Writes a new cluster's configuration, and starts nothing. */
+    public static LocalCluster create(
+            Path directory, int nodes, int port, @Nullable Instant manualClock, Map<String, String> settings)
+            throws IOException {
+        return create(directory, nodes, port, manualClock, settings, id -> peerPort(port, id));
+    }
+
+    /** The same, with the port that a node's peers dial given apart, so that a proxy can stand in between. */
+    public static LocalCluster create(
+            Path directory,
+            int nodes,
+            int port,
+            @Nullable Instant manualClock,
+            Map<String, String> settings,
+            IntUnaryOperator dialledPort)
+            throws IOException {
+        if (exists(directory)) {
+            throw new ConfigException(directory + " holds a cluster already");
+        }
+        if (nodes < 1 || port < 1 || peerPort(port, nodes) > 0xFFFF) {
+            throw new ConfigException("cannot place " + nodes + " nodes from port " + port);
+        }
+        for (Setting<?> own : List.of(Setting.DATA_DIR, Setting.HTTP_LISTEN, Setting.PEER_LISTEN)) {
+            if (settings.containsKey(own.name())) {
+                throw new ConfigException("setting " + own.name() + " is chosen by a local cluster for each node");
+            }
+        }
+        List<Member> members = IntStream.rangeClosed(1, nodes)
+                .mapToObj(id -> new Member(
+                        id,
+                        HOST + ":" + dialledPort.applyAsInt(id),
+                        "http://" + HOST + ":" + httpPort(port, id),
+                        NODE_PREFIX + id))
+                .toList();
+        Founding founding = Founding.of(members, settings, manualClock, true);
+        for (Member member : members) {
+            LocalNode node = new LocalNode(member.id(), directory.resolve(NODE_PREFIX + member.id()));
+            founding.writeNode(member.id(), node.configDir(), defaults(port, member.id(), nodes));
+        }
+        founding.writeAdminToken(directory);
+        return new LocalCluster(directory);
+    }
+
+    /** Each block of 100 ports serves 50 nodes. */
+    public static int httpPort(int port, int id) {
+        int perBlock = NodeAddress.PEER_PORT_OFFSET;
+        return port + (id - 1) / perBlock * 2 * perBlock + (id - 1) % perBlock;
+    }
+
+    public static int peerPort(int port, int id) {
+        return httpPort(port, id) + NodeAddress.PEER_PORT_OFFSET;
+    }
+
+    public Path directory() {
+        return directory;
+    }
+
+    public String token() throws IOException {
+        return Files.readString(directory.resolve(Founding.ADMIN_TOKEN_FILE)).strip();
+    }
+
+    public List<LocalNode> nodes() {
+        try (Stream<Path> folders = Files.list(directory)) {
+            return folders.map(folder -> folder.getFileName().toString())
+                    .filter(name -> name.matches(NODE_PREFIX + "\\d+"))
+                    .map(name -> node(Integer.parseInt(name.substring(NODE_PREFIX.length()))))
+                    .sorted(Comparator.comparingInt(LocalNode::id))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public LocalNode node(int id) {
+        Path folder = directory.resolve(NODE_PREFIX + id);
+        if (!Files.isDirectory(folder)) {
+            throw new ConfigException(directory + " has no node " + id);
+        }
+        return new LocalNode(id, folder);
+    }
+
+    public List<String> urls() {
+        return nodes().stream().map(LocalNode::url).toList();
+    }
+
+    /** Starts the nodes that are down, and returns once their processes run. */
+    public void start(Launch launch) throws IOException {
+        for (LocalNode node : nodes()) {
+            node.start(launch);
+        }
+    }
+
+    /** Waits until every node serves, and fails as soon as one exits. */
+    public void awaitReady() throws IOException {
+        List<LocalNode> nodes = nodes();
+        for (LocalNode awaited : nodes) {
+            boolean settled = Polling.until(
+                    START_LIMIT,
+                    () -> nodes.stream().anyMatch(node -> node.process().isEmpty()) || isReady(awaited));
+            for (LocalNode node : nodes) {
+                if (node.process().isEmpty()) {
+                    throw new IOException("node " + node.id() + " exited: " + lastLogLine(node));
+                }
+            }
+            if (!settled) {
+                throw new IOException("node " + awaited.id() + " is not ready; see " + awaited.logFile());
+            }
+        }
+    }
+
+    public void stop() {
+        List<LocalNode> nodes = nodes();
+        nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
+        nodes.forEach(LocalNode::stop);
+    }
+
+    public void kill() {
+        nodes().forEach(LocalNode::kill);
+    }
+
+    public static boolean isReady(LocalNode node) {
+        try {
+            HttpURLConnection probe = (HttpURLConnection)
+                    URI.create(node.url() + "/health/ready").toURL().openConnection(Proxy.NO_PROXY);
+            probe.setConnectTimeout(PROBE_TIMEOUT_MS);
+            probe.setReadTimeout(PROBE_TIMEOUT_MS);
+            try {
+                return probe.getResponseCode() == HttpURLConnection.HTTP_OK;
+            } finally {
+                probe.disconnect();
+            }
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** The nodes share this machine, so each gets its part of the memory that a lone node would take. */
+    private static Map<Setting<?>, String> defaults(int port, int id, int nodes) {
+        long shareBytes = NodeConfig.machineMemoryBytes() / nodes;
+        return Map.of(
+                Setting.DATA_DIR, "../data",
+                Setting.HTTP_LISTEN, HOST + ":" + httpPort(port, id),
+                Setting.PEER_LISTEN, HOST + ":" + peerPort(port, id),
+                Setting.MEMORY_HEAP, (NodeConfig.defaultHeapBytes(shareBytes) >> 20) + "m",
+                Setting.MEMORY_IDS, (NodeConfig.defaultIdBytes(shareBytes) >> 20) + "m");
+    }
+
+    private static String lastLogLine(LocalNode node) throws IOException {
+        List<String> lines = Files.readAllLines(node.logFile());
+        return (lines.isEmpty() ? "no message" : lines.getLast()) + " (see " + node.logFile() + ")";
+    }
+}

@@ -1,0 +1,101 @@
+package clickledger.cli.local;
+
+import clickledger.cli.node.NodeJvm;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** One node of a {@link LocalCluster}: a folder with its configuration, data, log and process id. */
+public record LocalNode(int id, Path directory) {
+    private static final Duration GRACEFUL_STOP = Duration.ofSeconds(15);
+
+    public Path configDir() {
+        return directory.resolve("config");
+    }
+
+    public Path dataDir() {
+        return config().dataDir();
+    }
+
+    public Path logFile() {
+        return directory.resolve("node.log");
+    }
+
+    public NodeConfig config() {
+        try {
+            return NodeConfig.read(configDir());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    public String url() {
+        InetSocketAddress address = config().settings().get(Setting.HTTP_LISTEN);
+        return "http://" + address.getHostString() + ":" + address.getPort();
+    }
+
+    /** The node's process, if it runs. Its arguments are checked, because process ids are reused. */
+    public Optional<ProcessHandle> process() {
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
+                    .filter(this::runsThisNode);
+        } catch (NoSuchFileException | NumberFormatException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Starts the node's process, unless it runs. */
+    public void start(Launch launch) throws IOException {
+        if (process().isPresent()) {
+            return;
+        }
+        List<String> command = new ArrayList<>(launch.prefix());
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(NodeJvm.options(config()));
+        command.addAll(launch.jvmOptions());
+        command.addAll(
+                List.of(launch.mainClass(), "node", "--config", configDir().toString()));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile().toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        Process process = builder.start();
+        process.getOutputStream().close();
+        Files.writeString(pidFile(), process.pid() + "\n");
+        Polling.until(GRACEFUL_STOP, () -> !process.isAlive() || process().isPresent());
+    }
+
+    /** Ends the process at once, as a crash would. */
+    public void kill() {
+        process().ifPresent(ProcessHandle::destroyForcibly);
+        Polling.until(GRACEFUL_STOP, () -> process().isEmpty());
+    }
+
+    /** Lets the node hand over its leadership, and kills it if that takes too long. */
+    public void stop() {
+        process().ifPresent(ProcessHandle::destroy);
+        Polling.until(GRACEFUL_STOP, () -> process().isEmpty());
+        kill();
+    }
+
+    private boolean runsThisNode(ProcessHandle process) {
+        return Arrays.asList(process.info().arguments().orElse(new String[0]))
+                .contains(configDir().toString());
+    }
+
+    private Path pidFile() {
+        return directory.resolve("pid");
+    }
+}

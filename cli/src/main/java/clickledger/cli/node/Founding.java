@@ -1,0 +1,66 @@
+package clickledger.cli.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.config.Settings;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A new cluster on its way to disk: its definition, its first token, and the settings given for all its nodes. */
+public record Founding(ClusterDefinition definition, String adminToken, Settings settings) {
+    public static final String ADMIN_TOKEN_FILE = "admin.token";
+
+    private static final int TOKEN_BYTES = 24;
+
+    public static Founding of(
+            List<Member> founders, Map<String, String> texts, @Nullable Instant manualClock, boolean local) {
+        Settings settings = new Settings(
+                texts,
+                Stream.concat(Setting.OF_CLUSTER.stream(), Setting.OF_NODE.stream())
+                        .filter(setting -> !setting.equals(Setting.NODE_ID))
+                        .toList());
+        byte[] secret = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(secret);
+        String token = "cl_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+        return new Founding(
+                ClusterDefinition.create(settings, founders, manualClock, sha256(token), local), token, settings);
+    }
+
+    /** Writes one node's configuration. What the operator set wins over {@code defaults}. */
+    public NodeConfig writeNode(int id, Path configDir, Map<Setting<?>, String> defaults) throws IOException {
+        Map<String, String> texts = new HashMap<>();
+        defaults.forEach((setting, text) -> texts.put(setting.name(), text));
+        texts.putAll(settings.texts(Setting.OF_NODE));
+        texts.put(Setting.NODE_ID.name(), Integer.toString(id));
+        NodeConfig config = new NodeConfig(configDir, definition, new Settings(texts, Setting.OF_NODE));
+        config.write();
+        return config;
+    }
+
+    public void writeAdminToken(Path directory) throws IOException {
+        Durable.replace(directory.resolve(ADMIN_TOKEN_FILE), (adminToken + "\n").getBytes(UTF_8));
+    }
+
+    private static byte[] sha256(String token) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8));
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package clickledger.cli.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.Member;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Writes the configuration of a new cluster of separate machines. */
+@Command(name = "init", description = "Create the configuration and certificates of a cluster on separate machines.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class InitCommand implements Callable<Integer> {
+    public static final String URLS_FILE = "urls";
+
+    @Spec
+    CommandSpec command;
+
+    @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder for the result.")
+    Path out;
+
+    @Option(
+            names = "--node",
+            required = true,
+            split = ",",
+            paramLabel = NodeAddress.FORM,
+            converter = NodeAddress.Converter.class,
+            description = NodeAddress.DESCRIPTION)
+    List<NodeAddress> nodes = new ArrayList<>();
+
+    @Mixin
+    CreationOptions creation = new CreationOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        if (Files.exists(out)) {
+            throw new ConfigException(out + " exists already; init never overwrites a cluster's identity");
+        }
+        List<Member> members = IntStream.range(0, nodes.size())
+                .mapToObj(i -> nodes.get(i).member(i + 1))
+                .toList();
+        if (members.stream().map(Member::url).distinct().count() < members.size()) {
+            throw new ConfigException("two nodes have the same host and port");
+        }
+        Founding founding = Founding.of(members, creation.settings, creation.manualClock, false);
+        Path admin = out.resolve("admin");
+        Durable.createDirectories(admin);
+        founding.writeAdminToken(admin);
+        String urls = members.stream().map(Member::url).collect(Collectors.joining("\n", "", "\n"));
+        Durable.replace(admin.resolve(URLS_FILE), urls.getBytes(UTF_8));
+        CertificateAuthority authority =
+                CertificateAuthority.create(admin, founding.definition().spec().clusterId());
+        PrintWriter report = command.commandLine().getOut();
+        for (Member member : members) {
+            NodeAddress address = nodes.get(member.id() - 1);
+            Path configDir = out.resolve("node-" + member.id());
+            founding.writeNode(member.id(), configDir, address.defaults());
+            authority.issue(configDir, address.host());
+            report.printf("%s: move it to %s, and run: clickledger node --config DIR%n", configDir, address.host());
+        }
+        report.printf("%s: the admin token and the certificate authority. Keep it off the nodes.%n", admin);
+        report.flush();
+        return 0;
+    }
+}

@@ -1,0 +1,76 @@
+package clickledger.cluster.net;
+
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** A node's TLS, from the files in its configuration folder. Only a local cluster has none, and only on loopback. */
+public final class Certificates {
+    public static final String AUTHORITY_FILE = "ca.pem";
+    public static final String CERTIFICATE_FILE = "node.pem";
+    public static final String KEY_FILE = "node.key";
+
+    private static final String PEER_PROTOCOL = "TLSv1.3";
+
+    private Certificates() {}
+
+    /** Each end accepts any certificate of the cluster's own authority, which signs nothing but nodes. */
+    public static PeerTransport.@Nullable Tls forPeers(NodeConfig config) throws SSLException {
+        if (config.definition().local()) {
+            requireLoopback(config);
+            return null;
+        }
+        File authority = file(config, Path.of(AUTHORITY_FILE));
+        File certificate = file(config, Path.of(CERTIFICATE_FILE));
+        File key = file(config, Path.of(KEY_FILE));
+        return new PeerTransport.Tls(
+                SslContextBuilder.forServer(certificate, key)
+                        .trustManager(authority)
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .protocols(PEER_PROTOCOL)
+                        .build(),
+                SslContextBuilder.forClient()
+                        .keyManager(certificate, key)
+                        .trustManager(authority)
+                        .endpointIdentificationAlgorithm(null)
+                        .protocols(PEER_PROTOCOL)
+                        .build());
+    }
+
+    public static @Nullable SslContext forClients(NodeConfig config) throws SSLException {
+        if (config.definition().local() || config.settings().get(Setting.HTTP_TLS) == Setting.TlsEnd.PROXY) {
+            return null;
+        }
+        return SslContextBuilder.forServer(
+                        file(config, config.settings().get(Setting.HTTP_CERTIFICATE)),
+                        file(config, config.settings().get(Setting.HTTP_KEY)))
+                .build();
+    }
+
+    private static void requireLoopback(NodeConfig config) {
+        for (Setting<InetSocketAddress> setting : List.of(Setting.HTTP_LISTEN, Setting.PEER_LISTEN)) {
+            InetSocketAddress address = config.listenAddress(setting);
+            if (address.isUnresolved() || !address.getAddress().isLoopbackAddress()) {
+                throw new ConfigException("setting " + setting.name()
+                        + " must be a loopback address, because a local cluster has no TLS; use clickledger init");
+            }
+        }
+    }
+
+    private static File file(NodeConfig config, Path name) {
+        File file = config.configDir().resolve(name).toFile();
+        if (!file.canRead()) {
+            throw new ConfigException("cannot read " + file);
+        }
+        return file;
+    }
+}
