@@ -19,4 +19,16 @@ public interface Loop extends Executor {
 
     /** Runs a read of immutable state on another thread. The future completes there, not on the loop. */
     <T> CompletableFuture<T> query(Callable<T> work);
+
+    /** Stops the replica if the future fails. Without this, a failure in a future's last stage would go unseen. */
+    default void orStop(CompletableFuture<?> work) {
+        work.whenComplete((_, failure) -> {
+            if (failure != null) {
+                Throwable cause = Refusal.unwrap(failure);
+                execute(() -> {
+                    throw cause instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(cause);
+                });
+            }
+        });
+    }
 }

@@ -1,0 +1,82 @@
+package clickledger.core.clicks;
+
+import clickledger.core.ledger.DeltaRows;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.salting.OpenBatch;
+import clickledger.core.verdicts.Charge;
+import clickledger.core.verdicts.VoidChanges;
+
+/** Gives each change its window, kind and billing period at the shard's present stamp, and adds it to the batch. */
+final class Changes implements VoidChanges {
+    private final BillingCalendar calendar;
+    private final OpenBatch batch;
+    private final Tally tally;
+    private long stampMs;
+
+    /** The first period that is not cut yet, and the borders that matter until it is. */
+    private int period;
+
+    private long periodEndMs;
+    private long nextPeriodEndMs;
+
+    Changes(BillingCalendar calendar, OpenBatch batch, Tally tally, long stampMs) {
+        this.calendar = calendar;
+        this.batch = batch;
+        this.tally = tally;
+        this.stampMs = stampMs;
+        findBorders();
+    }
+
+    long stampMs() {
+        return stampMs;
+    }
+
+    /** Moves the stamp, never back, and tells whether it reached a cut. */
+    boolean advanceTo(long clockMs) {
+        stampMs = Math.max(stampMs, clockMs);
+        boolean cut = stampMs >= periodEndMs + calendar.graceMs();
+        if (cut) {
+            findBorders();
+        }
+        return cut;
+    }
+
+    void clicked(AttemptRows row) {
+        boolean late = ClickRules.isLate(row.eventTimeMs(), stampMs);
+        tally.clicks++;
+        tally.late += late ? 1 : 0;
+        int kind = late ? DeltaRows.LATE : DeltaRows.ON_TIME;
+        add(row.advertiserId(), row.adId(), row.eventTimeMs(), kind, row.costMicros());
+    }
+
+    @Override
+    public void voided(Charge click) {
+        tally.voided++;
+        add(click.advertiserId(), click.adId(), click.eventTimeMs(), DeltaRows.VOID, click.costMicros());
+    }
+
+    @Override
+    public void reinstated(Charge click) {
+        tally.reinstated++;
+        add(click.advertiserId(), click.adId(), click.eventTimeMs(), DeltaRows.REINSTATE, click.costMicros());
+    }
+
+    private void add(long advertiserId, long adId, long eventTimeMs, int kind, long costMicros) {
+        int minute = (int) Math.floorDiv(eventTimeMs, ClickRules.WINDOW_MS);
+        batch.add(advertiserId, adId, minute, billingPeriod(eventTimeMs), kind, costMicros);
+    }
+
+    private int billingPeriod(long eventTimeMs) {
+        if (eventTimeMs < periodEndMs) {
+            return period;
+        }
+        return eventTimeMs < nextPeriodEndMs ? period + 1 : calendar.periodOf(eventTimeMs);
+    }
+
+    private void findBorders() {
+        period = calendar.firstUncutPeriod(stampMs);
+        periodEndMs = calendar.startMs(period + 1);
+        nextPeriodEndMs = calendar.startMs(period + 2);
+    }
+}

@@ -1,0 +1,108 @@
+package clickledger.core.clicks;
+
+import clickledger.core.archive.Archive;
+import clickledger.core.archive.ArchiveState;
+import clickledger.core.ids.IdCheckpoint;
+import clickledger.core.ids.IdIndex;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Wire;
+import clickledger.core.outbox.Outbox;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Loop;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.verdicts.VerdictStore;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves checkpoints while the log goes on. Capturing one only freezes things; its files are written off the loop. A
+ * capture that still waits for its turn is replaced by the next.
+ */
+final class Checkpointer {
+    private record Capture(
+            long index,
+            ClickMachine.State machine,
+            Callable<IdCheckpoint> ids,
+            long verdictGeneration,
+            ArchiveState archive,
+            List<FileRef> archiveFiles) {}
+
+    private final ReplicaContext context;
+    private final Loop loop;
+    private final IdIndex ids;
+    private final VerdictStore verdicts;
+    private final Outbox outbox;
+    private final Archive archive;
+
+    private @Nullable Capture waiting;
+    private boolean saving;
+    private long lastTookMs;
+
+    Checkpointer(ReplicaContext context, IdIndex ids, VerdictStore verdicts, Outbox outbox, Archive archive) {
+        this.context = context;
+        this.ids = ids;
+        this.verdicts = verdicts;
+        this.outbox = outbox;
+        this.archive = archive;
+        loop = context.loop();
+    }
+
+    /** Captures the shard as it is after the entry at {@code index}. */
+    void capture(long index, ClickMachine.State machine) {
+        waiting = new Capture(index, machine, ids.checkpoint(), verdicts.freeze(), archive.state(), archive.files());
+        saveNext();
+    }
+
+    long lastTookMs() {
+        return lastTookMs;
+    }
+
+    private void saveNext() {
+        Capture capture = waiting;
+        if (saving || capture == null) {
+            return;
+        }
+        waiting = null;
+        saving = true;
+        long startMs = loop.elapsedMs();
+        loop.orStop(save(capture).thenRun(() -> {
+            lastTookMs = loop.elapsedMs() - startMs;
+            saving = false;
+            saveNext();
+        }));
+    }
+
+    /** The outbox goes last, because by then most of its batches have been delivered and need no file. */
+    private CompletableFuture<?> save(Capture capture) {
+        CompletableFuture<IdCheckpoint> savedIds = loop.background(capture.ids());
+        CompletableFuture<VerdictStore.Flushed> flushed =
+                verdicts.flush(capture.verdictGeneration(), capture.machine().stampMs());
+        return CompletableFuture.allOf(savedIds, flushed)
+                .thenCompose(_ -> outbox.save(capture.machine().batches()))
+                .thenCompose(savedOutbox -> commit(capture, savedIds.join(), flushed.join(), savedOutbox));
+    }
+
+    private CompletableFuture<?> commit(
+            Capture capture, IdCheckpoint savedIds, VerdictStore.Flushed flushed, Outbox.State savedOutbox) {
+        SavedShard state = new SavedShard(
+                SavedShard.FORMAT,
+                capture.machine(),
+                savedIds.state(),
+                flushed.state(),
+                savedOutbox,
+                capture.archive());
+        List<FileRef> files = Stream.of(savedIds.files(), flushed.files(), savedOutbox.files(), capture.archiveFiles())
+                .flatMap(List::stream)
+                .toList();
+        return loop.background(() -> new Checkpoint(capture.index(), Wire.encode(state), files))
+                .thenCompose(context::save)
+                .thenRun(() -> {
+                    ids.checkpointSaved(savedIds);
+                    verdicts.deleteObsolete(flushed.files());
+                    outbox.deleteObsolete(savedOutbox);
+                });
+    }
+}

@@ -1,0 +1,159 @@
+package clickledger.core.clicks;
+
+import clickledger.core.archive.Archive;
+import clickledger.core.model.Verdict;
+import clickledger.core.outbox.Outbox;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Admits or refuses a click shard's writes, and passes the admitted ones to the present term's {@link Proposer}. */
+final class Leader {
+    /** The field names and numbers of an encoded verdict. */
+    private static final int VERDICT_OVERHEAD_BYTES = 96;
+
+    private final ReplicaContext context;
+    private final ClickMachine machine;
+    private final OldClicks oldClicks;
+    private final Outbox outbox;
+    private final Archive archive;
+    private final long maxOutboxBytes;
+
+    /** Apart, so that slow lookups for verdicts never cost a click. */
+    private final Backlog attemptBacklog;
+
+    private final Backlog verdictBacklog;
+    private @Nullable Proposer proposer;
+    private long refusedItems;
+
+    Leader(
+            ReplicaContext context,
+            ClickMachine machine,
+            OldClicks oldClicks,
+            Outbox outbox,
+            Archive archive,
+            long maxOutboxBytes) {
+        this.context = context;
+        this.machine = machine;
+        this.oldClicks = oldClicks;
+        this.outbox = outbox;
+        this.archive = archive;
+        this.maxOutboxBytes = maxOutboxBytes;
+        attemptBacklog = new Backlog(context.loop());
+        verdictBacklog = new Backlog(context.loop());
+    }
+
+    void lead(boolean leading) {
+        if (proposer != null) {
+            proposer.stop();
+        }
+        proposer = leading
+                ? new Proposer(
+                        context, outbox, stale -> lookUp(stale.group().verdicts(), stale.bytes(), stale.answer()))
+                : null;
+    }
+
+    boolean isLeading() {
+        return proposer != null;
+    }
+
+    long queuedBytes() {
+        return attemptBacklog.bytes() + verdictBacklog.bytes();
+    }
+
+    long refusedItems() {
+        return refusedItems;
+    }
+
+    CompletableFuture<Stored> store(StoreAttempts request) {
+        CompletableFuture<Stored> answer = new CompletableFuture<>();
+        if (admit(attemptBacklog, request.count(), request.rows().length, answer)) {
+            enqueue(new Pending.Attempts(request, answer));
+        }
+        return answer;
+    }
+
+    CompletableFuture<Stored> store(StoreVerdicts request) {
+        CompletableFuture<Stored> answer = new CompletableFuture<>();
+        int bytes = request.verdicts().stream().mapToInt(Leader::bytesOf).sum();
+        if (admit(verdictBacklog, request.verdicts().size(), bytes, answer)) {
+            lookUp(request.verdicts(), bytes, answer);
+        }
+        return answer;
+    }
+
+    /** Never refused for load: cuts, and so seals, depend on the clock. */
+    CompletableFuture<Done> advance(AdvanceClock request) {
+        if (!context.spec().manualClock()) {
+            return CompletableFuture.failedFuture(
+                    new Refusal(Refusal.Code.CONFLICT, "this cluster was not created with a manual clock"));
+        }
+        CompletableFuture<Done> answer = new CompletableFuture<>();
+        enqueue(new Pending.Advance(request.nowMs(), answer));
+        return answer;
+    }
+
+    private boolean admit(Backlog backlog, int items, int bytes, CompletableFuture<Stored> answer) {
+        if (proposer == null) {
+            answer.completeExceptionally(notLeader());
+            return false;
+        }
+        String overload = overload(backlog);
+        if (overload != null) {
+            refusedItems += items;
+            answer.completeExceptionally(new Refusal(Refusal.Code.OVERLOADED, context.shard() + " " + overload));
+            return false;
+        }
+        backlog.add(bytes, answer);
+        return true;
+    }
+
+    private @Nullable String overload(Backlog backlog) {
+        if (backlog.isFull()) {
+            return "has too many writes waiting";
+        }
+        if (context.diskLow()) {
+            return "is keeping the rest of its disk for sealing";
+        }
+        if (outbox.bytes() >= maxOutboxBytes) {
+            return "holds all the batches that it may for a ledger shard that is away";
+        }
+        return archive.backlogged() ? "is waiting for its archive to catch up" : null;
+    }
+
+    private void lookUp(List<Verdict> verdicts, int bytes, CompletableFuture<Stored> answer) {
+        oldClicks.lookUp(verdicts, machine.stampMs()).whenComplete((group, failure) -> {
+            if (failure == null) {
+                enqueue(new Pending.Verdicts(group, bytes, answer));
+            } else {
+                String why = context.shard() + " cannot look up old clicks now: "
+                        + Refusal.of(failure).getMessage();
+                answer.completeExceptionally(new Refusal(Refusal.Code.UNAVAILABLE, why));
+            }
+        });
+    }
+
+    private void enqueue(Pending pending) {
+        if (proposer == null) {
+            pending.answer().completeExceptionally(notLeader());
+        } else {
+            proposer.add(pending);
+        }
+    }
+
+    private Refusal notLeader() {
+        return new Refusal(Refusal.Code.NOT_LEADER, "node " + context.node() + " doesn't lead " + context.shard());
+    }
+
+    private static int bytesOf(Verdict verdict) {
+        String reason = verdict.reason();
+        return VERDICT_OVERHEAD_BYTES
+                + verdict.verdictId().length()
+                + verdict.clickId().length()
+                + verdict.author().length()
+                + (reason == null ? 0 : reason.length());
+    }
+}

@@ -1,0 +1,28 @@
+package clickledger.core.clicks;
+
+import clickledger.core.replica.Done;
+import java.util.concurrent.CompletableFuture;
+
+/** A request that the leader has admitted and not yet answered. */
+sealed interface Pending {
+    /** About how much it adds to a log entry. */
+    int bytes();
+
+    CompletableFuture<?> answer();
+
+    record Attempts(StoreAttempts request, CompletableFuture<Stored> answer) implements Pending {
+        @Override
+        public int bytes() {
+            return request.rows().length;
+        }
+    }
+
+    record Verdicts(Writes.VerdictGroup group, int bytes, CompletableFuture<Stored> answer) implements Pending {}
+
+    record Advance(long nowMs, CompletableFuture<Done> answer) implements Pending {
+        @Override
+        public int bytes() {
+            return Long.BYTES;
+        }
+    }
+}

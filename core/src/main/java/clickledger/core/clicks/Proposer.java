@@ -1,0 +1,171 @@
+package clickledger.core.clicks;
+
+import clickledger.core.io.ByteWriter;
+import clickledger.core.outbox.Outbox;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Loop;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Joins queued requests into log entries for one term as leader. Consensus costs per entry and not per click, so one
+ * entry is in flight at a time, and the next waits for a linger. Ticks ride on entries, or go alone when there are none.
+ */
+final class Proposer {
+    static final long TICK_MS = 500;
+
+    private static final long LINGER_MS = 8;
+
+    /** A single request may be larger, and then goes alone. */
+    private static final int MAX_JOINED_BYTES = 2 << 20;
+
+    private final ReplicaContext context;
+    private final Loop loop;
+    private final Outbox outbox;
+    private final Consumer<Pending.Verdicts> lookAgain;
+    private final ArrayDeque<Pending> queue = new ArrayDeque<>();
+
+    private boolean stopped;
+    private boolean inFlight;
+    private boolean lingering;
+    private boolean tickDue;
+    private long nextProposalMs;
+
+    Proposer(ReplicaContext context, Outbox outbox, Consumer<Pending.Verdicts> lookAgain) {
+        this.context = context;
+        this.outbox = outbox;
+        this.lookAgain = lookAgain;
+        loop = context.loop();
+        nextProposalMs = loop.elapsedMs();
+        loop.execute(this::tick);
+    }
+
+    void add(Pending pending) {
+        queue.add(pending);
+        if (stopped) {
+            stop();
+        } else {
+            pump();
+        }
+    }
+
+    /** Ends the term. The entry in flight still gets its answers. */
+    void stop() {
+        stopped = true;
+        refuseQueued(context.shard() + " has another leader");
+    }
+
+    private void tick() {
+        if (!stopped) {
+            tickDue = true;
+            loop.schedule(TICK_MS, this::tick);
+            pump();
+        }
+    }
+
+    private void pump() {
+        if (stopped || inFlight || lingering || (queue.isEmpty() && !tickDue)) {
+            return;
+        }
+        long waitMs = nextProposalMs - loop.elapsedMs();
+        if (waitMs > 0) {
+            lingering = true;
+            loop.schedule(waitMs, () -> {
+                lingering = false;
+                pump();
+            });
+            return;
+        }
+        OptionalLong clockMs =
+                context.spec().manualClock() ? OptionalLong.of(context.spec().createdAtMs()) : context.trustedNowMs();
+        if (clockMs.isEmpty()) {
+            refuseQueued("the clock of " + context.shard() + "'s leader is not within 2 s of a majority's");
+        } else {
+            propose(take(), clockMs.getAsLong());
+        }
+    }
+
+    private List<Pending> take() {
+        List<Pending> taken = new ArrayList<>();
+        for (int bytes = 0; !queue.isEmpty(); taken.add(queue.removeFirst())) {
+            bytes += queue.getFirst().bytes();
+            if (bytes > MAX_JOINED_BYTES && !taken.isEmpty()) {
+                break;
+            }
+        }
+        return taken;
+    }
+
+    private void propose(List<Pending> taken, long clockMs) {
+        byte[] entry = LogEntry.of(join(taken, clockMs)).encode();
+        inFlight = true;
+        tickDue = false;
+        nextProposalMs = loop.elapsedMs() + LINGER_MS;
+        loop.orStop(context.propose(entry).handle((outcome, failure) -> {
+            inFlight = false;
+            if (failure == null) {
+                answer(taken, (Writes.Outcome) outcome);
+            } else {
+                taken.forEach(pending -> pending.answer().completeExceptionally(Refusal.of(failure)));
+            }
+            pump();
+            return null;
+        }));
+    }
+
+    private Writes join(List<Pending> taken, long clockMs) {
+        ByteWriter attempts =
+                new ByteWriter(taken.stream().mapToInt(Pending::bytes).sum());
+        List<Writes.VerdictGroup> verdicts = new ArrayList<>();
+        long stampMs = clockMs;
+        boolean tick = tickDue;
+        for (Pending pending : taken) {
+            switch (pending) {
+                case Pending.Attempts some -> attempts.write(some.request().rows(), 0, some.bytes());
+                case Pending.Verdicts some -> verdicts.add(some.group());
+                case Pending.Advance advance -> {
+                    stampMs = Math.max(stampMs, advance.nowMs());
+                    tick = true;
+                }
+            }
+        }
+        return new Writes(stampMs, tick, attempts.toArray(), verdicts, tick ? outbox.acknowledged() : new long[0]);
+    }
+
+    private void answer(List<Pending> taken, Writes.Outcome outcome) {
+        Iterator<byte[]> verdictStatuses = outcome.verdictStatuses().iterator();
+        int row = 0;
+        for (Pending pending : taken) {
+            switch (pending) {
+                case Pending.Attempts some -> {
+                    int end = row + some.request().count();
+                    byte[] statuses = Arrays.copyOfRange(outcome.attemptStatuses(), row, end);
+                    some.answer().complete(new Stored(outcome.stampMs(), statuses));
+                    row = end;
+                }
+                case Pending.Verdicts some -> {
+                    byte[] statuses = verdictStatuses.next();
+                    if (some.group().isStale(outcome.stampMs())) {
+                        lookAgain.accept(some);
+                    } else {
+                        some.answer().complete(new Stored(outcome.stampMs(), statuses));
+                    }
+                }
+                case Pending.Advance advance -> advance.answer().complete(Done.DONE);
+            }
+        }
+    }
+
+    private void refuseQueued(String why) {
+        while (!queue.isEmpty()) {
+            queue.removeFirst().answer().completeExceptionally(new Refusal(Refusal.Code.NOT_LEADER, why));
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package clickledger.core.clicks;
+
+import clickledger.core.archive.ArchiveState;
+import clickledger.core.io.Wire;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.outbox.Outbox;
+import org.jspecify.annotations.Nullable;
+
+/** The state in a click shard's checkpoint. */
+record SavedShard(
+        int format,
+        ClickMachine.State machine,
+        byte @Nullable [] ids,
+        byte @Nullable [] verdicts,
+        Outbox.State outbox,
+        ArchiveState archive) {
+    static final int FORMAT = 1;
+
+    static SavedShard initial(ClusterSpec spec) {
+        return new SavedShard(
+                FORMAT,
+                ClickMachine.State.initial(spec),
+                null,
+                null,
+                Outbox.State.empty(spec.ledgerShards()),
+                ArchiveState.EMPTY);
+    }
+
+    static SavedShard decode(byte[] bytes) {
+        SavedShard saved = Wire.decode(bytes, SavedShard.class);
+        if (saved.format != FORMAT) {
+            throw new IllegalStateException(
+                    "a click checkpoint has format " + saved.format + ", which needs a newer release");
+        }
+        return saved;
+    }
+}

@@ -1,0 +1,83 @@
+package clickledger.core.outbox;
+
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Carries one lane's batches to its ledger shard while this replica leads, one delivery at a time. A new leader starts
+ * from the logged position, and the ledger shard's answer tells it how much further its predecessor got.
+ */
+final class Courier {
+    private static final long TIMEOUT_MS = 5000;
+    private static final long RETRY_MS = 100;
+
+    private final ReplicaContext context;
+    private final ShardId ledgerShard;
+    private final Lane lane;
+    private boolean leading;
+    private boolean busy;
+    private long acknowledged;
+
+    Courier(ReplicaContext context, ShardId ledgerShard, Lane lane) {
+        this.context = context;
+        this.ledgerShard = ledgerShard;
+        this.lane = lane;
+    }
+
+    void lead(boolean nowLeading) {
+        leading = nowLeading;
+        wake();
+    }
+
+    /** The last batch that the ledger shard is known to have committed. */
+    long acknowledged() {
+        return Math.max(acknowledged, lane.delivered());
+    }
+
+    void wake() {
+        if (leading && !busy) {
+            busy = true;
+            context.loop().orStop(lane.after(acknowledged()).handle((batches, failure) -> {
+                if (failure == null) {
+                    deliver(batches);
+                } else if (Refusal.unwrap(failure) instanceof Refusal) {
+                    // The spill file was delivered and deleted during the read.
+                    retry();
+                } else {
+                    throw new CompletionException(Refusal.unwrap(failure));
+                }
+                return null;
+            }));
+        }
+    }
+
+    private void deliver(List<DeltaBatch> batches) {
+        if (batches.isEmpty()) {
+            busy = false;
+            return;
+        }
+        context.shards()
+                .callLeader(ledgerShard, new DeliverBatches(context.shard().index(), batches), TIMEOUT_MS)
+                .whenComplete((applied, failure) -> {
+                    if (failure != null || applied.number() <= acknowledged) {
+                        retry();
+                        return;
+                    }
+                    acknowledged = applied.number();
+                    busy = false;
+                    wake();
+                });
+    }
+
+    private void retry() {
+        context.loop().schedule(RETRY_MS, () -> {
+            busy = false;
+            wake();
+        });
+    }
+}

@@ -1,0 +1,84 @@
+package clickledger.core.salting;
+
+import clickledger.core.io.ByteWriter;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.DeltaRows;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Partitions;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The changes since the last batch closed, as one part for each ledger shard. A cold ad's change is a row of its own.
+ * A hot ad's is added to this shard's partial count, so its salt is the shard's range of click partitions. Either
+ * way the ledger adds what arrives, so an ad may turn hot or cold between any two clicks.
+ */
+public final class OpenBatch {
+    /** The rest of a part's limit is for the partial counts, which join it at the close. */
+    private static final int FULL_PART_BYTES = DeltaBatch.MAX_ROW_BYTES / 3;
+
+    private final ClusterSpec.Salting salting;
+    private final HeavyHitters heavyHitters;
+    private final PartialCounts partials = new PartialCounts();
+    private final ByteWriter[] parts;
+    private boolean full;
+    private long saltedChanges;
+    private long rows;
+
+    /** The two totals go on from a checkpoint's. */
+    public OpenBatch(ClusterSpec spec, HeavyHitters heavyHitters, long saltedChanges, long rows) {
+        this.heavyHitters = heavyHitters;
+        this.saltedChanges = saltedChanges;
+        this.rows = rows;
+        salting = spec.salting();
+        parts = new ByteWriter[spec.ledgerShards()];
+        for (int i = 0; i < parts.length; i++) {
+            parts[i] = new ByteWriter(64);
+        }
+    }
+
+    /** Adds one change. {@code kind} is one of {@link DeltaRows}'s. */
+    public void add(long advertiserId, long adId, int minute, int billingPeriod, int kind, long costMicros) {
+        // The sketch runs in every mode, so that operators see the hot ads whatever is done about them.
+        boolean hot = heavyHitters.vote(advertiserId, adId);
+        if (salting == ClusterSpec.Salting.ALL || (hot && salting == ClusterSpec.Salting.HOT)) {
+            partials.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
+            full |= partials.isFull();
+            saltedChanges++;
+        } else {
+            append(advertiserId, adId, minute, billingPeriod, kind, 1, costMicros);
+        }
+    }
+
+    /** Whether to close the batch before the next attempt or verdict. */
+    public boolean isFull() {
+        return full;
+    }
+
+    /** Gives the parts, in the order of the ledger shards, and starts the next batch. */
+    public List<DeltaBatch> close(long number, long throughMs, long endPosition) {
+        partials.drainTo(this::append);
+        List<DeltaBatch> closed = new ArrayList<>(parts.length);
+        for (ByteWriter part : parts) {
+            closed.add(new DeltaBatch(number, throughMs, endPosition, part.toArray()));
+            part.truncate(0);
+        }
+        full = false;
+        return closed;
+    }
+
+    public long saltedChanges() {
+        return saltedChanges;
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    private void append(long advertiserId, long adId, int minute, int period, int kind, long count, long costMicros) {
+        ByteWriter part = parts[Partitions.shardOf(Partitions.ofAdvertiser(advertiserId), parts.length)];
+        DeltaRows.append(part, advertiserId, adId, minute, period, kind, count, costMicros);
+        full |= part.size() >= FULL_PART_BYTES;
+        rows++;
+    }
+}

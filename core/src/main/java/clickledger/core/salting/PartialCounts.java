@@ -1,0 +1,97 @@
+package clickledger.core.salting;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+
+/** Sums changes by ad, window, billing period and kind, and gives the sums back in the order of their first change. */
+final class PartialCounts {
+    /** Receives one sum. */
+    interface Sink {
+        void accept(long advertiserId, long adId, int minute, int period, int kind, long count, long costMicros);
+    }
+
+    private static final int MAX_KEYS = 1 << 17;
+
+    /** At 10^12 micros a change, this many sum to less than 2^62. */
+    private static final int MAX_CHANGES = 1 << 22;
+
+    /** A sum is five longs. */
+    private static final int ADVERTISER = 0;
+
+    private static final int AD = 1;
+    private static final int SLICE = 2;
+    private static final int COUNT = 3;
+    private static final int COST = 4;
+    private static final int SUM_LONGS = 5;
+
+    private long[] sums = new long[8 * SUM_LONGS];
+
+    /** Open addressing, at most half full. A slot holds a sum's number plus one. */
+    private int[] slots = new int[16];
+
+    private int keys;
+    private int changes;
+
+    void add(long advertiserId, long adId, int minute, int period, int kind, long costMicros) {
+        long slice = (long) minute << 32 | (period << 2 | kind) & 0xFFFF_FFFFL;
+        int slot = slotOf(advertiserId, adId, slice);
+        int at = (slots[slot] - 1) * SUM_LONGS;
+        if (at < 0) {
+            at = keys * SUM_LONGS;
+            slots[slot] = ++keys;
+            sums[at + ADVERTISER] = advertiserId;
+            sums[at + AD] = adId;
+            sums[at + SLICE] = slice;
+            sums[at + COUNT] = 0;
+            sums[at + COST] = 0;
+            if (2 * keys == slots.length) {
+                grow();
+            }
+        }
+        sums[at + COUNT]++;
+        sums[at + COST] += costMicros;
+        changes++;
+    }
+
+    /** Whether to drain now, to bound memory and keep every sum within 64 bits. */
+    boolean isFull() {
+        return keys >= MAX_KEYS || changes >= MAX_CHANGES;
+    }
+
+    void drainTo(Sink sink) {
+        for (int at = 0; at < keys * SUM_LONGS; at += SUM_LONGS) {
+            long slice = sums[at + SLICE];
+            int minute = (int) (slice >> 32);
+            int low = (int) slice;
+            sink.accept(
+                    sums[at + ADVERTISER], sums[at + AD], minute, low >> 2, low & 3, sums[at + COUNT], sums[at + COST]);
+        }
+        if (keys > 0) {
+            Arrays.fill(slots, 0);
+        }
+        keys = 0;
+        changes = 0;
+    }
+
+    /** The key's slot, or the free one that it would take. */
+    private int slotOf(long advertiserId, long adId, long slice) {
+        int mask = slots.length - 1;
+        long hash = HashCommon.mix(HashCommon.mix(HashCommon.mix(advertiserId) + adId) + slice);
+        for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
+            int at = (slots[slot] - 1) * SUM_LONGS;
+            if (at < 0
+                    || (sums[at + AD] == adId && sums[at + SLICE] == slice && sums[at + ADVERTISER] == advertiserId)) {
+                return slot;
+            }
+        }
+    }
+
+    private void grow() {
+        sums = Arrays.copyOf(sums, 2 * sums.length);
+        slots = new int[2 * slots.length];
+        for (int key = 0; key < keys; key++) {
+            int at = key * SUM_LONGS;
+            slots[slotOf(sums[at + ADVERTISER], sums[at + AD], sums[at + SLICE])] = key + 1;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package clickledger.core.verdicts;
+
+import clickledger.core.clicks.ClickStory.StoredVerdict;
+import clickledger.core.clicks.ItemStatus;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickIds;
+import clickledger.core.model.Verdict;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies verdicts, and new clicks, to the histories in a {@link VerdictStore}. It is deterministic. */
+public final class Verdicts {
+    /** The verdicts on an id, and its clicks that are void now. */
+    public record Story(List<StoredVerdict> verdicts, List<Charge> voidClicks) {}
+
+    private final VerdictStore store;
+    private final VoidChanges changes;
+
+    /** The histories that the current log entry changed, so that many verdicts on one id encode it once. */
+    private Map<String, VerdictHistory> changed = new LinkedHashMap<>();
+
+    public Verdicts(VerdictStore store, VoidChanges changes) {
+        this.store = store;
+        this.changes = changes;
+    }
+
+    /** Applies a verdict. {@code click} finds a void's click, and is asked only if the void can have an effect. */
+    public ItemStatus add(Verdict verdict, long stampMs, long position, Supplier<@Nullable Charge> click) {
+        VerdictHistory history = changed.computeIfAbsent(verdict.clickId(), clickId -> load(clickId, stampMs));
+        ItemStatus status = switch (verdict.action()) {
+            case VOID -> history.addVoid(verdict.verdictId(), stampMs, click, changes);
+            case RETRACT -> history.addRetraction(verdict.verdictId(), stampMs, changes);
+        };
+        history.tell(verdict, stampMs, position, status);
+        return status;
+    }
+
+    /** Stores what {@link #add} changed. Call it before any other method. */
+    public void commit(long stampMs) {
+        changed.forEach((clickId, history) -> put(clickId, history, stampMs));
+        changed = new LinkedHashMap<>();
+    }
+
+    public boolean anyWaiting(long stampMs) {
+        return store.anyWaiting(stampMs);
+    }
+
+    /** Lets any voids that wait for this new click take effect. */
+    public void addClick(AttemptRows row, long stampMs) {
+        if (!store.mayBeWaiting(row.array(), row.start())) {
+            return;
+        }
+        String clickId = ClickIds.unpack(row.array(), row.start());
+        VerdictHistory history = load(clickId, stampMs);
+        Charge click = new Charge(row.advertiserId(), row.adId(), row.eventTimeMs(), row.costMicros());
+        if (history.addClick(click, stampMs, changes)) {
+            put(clickId, history, stampMs);
+        }
+    }
+
+    public Story story(String clickId, long stampMs) {
+        VerdictHistory history = load(clickId, stampMs);
+        return new Story(List.copyOf(history.told), List.copyOf(history.standing.keySet()));
+    }
+
+    private VerdictHistory load(String clickId, long stampMs) {
+        return HistoryCodec.decode(clickId, store.get(clickId), stampMs);
+    }
+
+    private void put(String clickId, VerdictHistory history, long stampMs) {
+        store.put(clickId, HistoryCodec.encode(history, stampMs), stampMs, history.waitingSinceMs());
+    }
+}

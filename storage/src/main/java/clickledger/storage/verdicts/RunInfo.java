@@ -1,0 +1,29 @@
+package clickledger.storage.verdicts;
+
+import clickledger.core.io.FileRef;
+
+/**
+ * What a checkpoint says of one run file.
+ *
+ * @param directoryAt where the items end and the bucket directory starts
+ * @param waiting how many (fingerprint, stamp) pairs of waiting ids follow the directory
+ */
+record RunInfo(FileRef file, Span span, long items, int buckets, long directoryAt, int waiting) {
+
+    /** The consecutive generations that a run holds, and the stamps of their first and last puts. */
+    record Span(long first, long last, long oldestMs, long newestMs) {
+        static final String PREFIX = "verdicts-";
+
+        String fileName() {
+            return PREFIX + first + "-" + last + ".run";
+        }
+
+        long generations() {
+            return last - first + 1;
+        }
+
+        Span through(Span later) {
+            return new Span(first, later.last, oldestMs, later.newestMs);
+        }
+    }
+}

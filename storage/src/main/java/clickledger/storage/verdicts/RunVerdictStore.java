@@ -1,0 +1,191 @@
+package clickledger.storage.verdicts;
+
+import clickledger.core.clicks.ClickRules;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.Wire;
+import clickledger.core.model.ClickIds;
+import clickledger.core.replica.Loop;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.verdicts.VerdictStore;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verdict histories as immutable runs sorted by a keyed hash. Puts gather in a generation on the heap, which a
+ * checkpoint turns into a run. A read asks the generations and then the runs, newest first.
+ */
+public final class RunVerdictStore implements VerdictStore {
+    private static final int ITEM_OVERHEAD_BYTES = 200;
+
+    private record State(long nextGeneration, List<RunInfo> runs) {}
+
+    private static final class Generation {
+        final long number;
+        final Map<String, Item> items = new HashMap<>();
+        long oldestMs;
+        long newestMs;
+        long bytes;
+
+        Generation(long number) {
+            this.number = number;
+        }
+    }
+
+    private final FileStore files;
+    private final Loop loop;
+    private final Hasher64 hasher;
+    private final WaitingIds waiting = new WaitingIds();
+
+    /** Oldest first. The last is open, and the others are frozen. */
+    private final ArrayDeque<Generation> generations = new ArrayDeque<>();
+
+    /** Oldest first. */
+    private final List<Run> runs = new ArrayList<>();
+
+    private @Nullable RunMerge merging;
+
+    public static VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs) {
+        return new RunVerdictStore(
+                context.files(), context.loop(), context.spec().hashKey(), state, stampMs);
+    }
+
+    RunVerdictStore(FileStore files, Loop loop, long hashKey, byte @Nullable [] stored, long stampMs) {
+        this.files = files;
+        this.loop = loop;
+        hasher = Hashing.komihash5_0(hashKey);
+        State state = stored == null ? new State(0, List.of()) : Wire.decode(stored, State.class);
+        generations.add(new Generation(state.nextGeneration()));
+        for (RunInfo info : state.runs()) {
+            runs.add(new Run(files, info));
+            if (stampMs - info.span().newestMs() <= ClickRules.VOID_WAIT_MS) {
+                runs.getLast().addWaitingTo(waiting);
+            }
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(String clickId) {
+        for (Generation generation : generations.reversed()) {
+            Item item = generation.items.get(clickId);
+            if (item != null) {
+                return item.value();
+            }
+        }
+        byte[] packedId = ClickIds.pack(clickId);
+        long hash = hasher.hashBytesToLong(packedId);
+        for (int i = runs.size() - 1; i >= 0; i--) {
+            byte[] value = runs.get(i).get(hash, packedId);
+            if (value != null) {
+                return value;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void put(String clickId, byte[] value, long stampMs, long waitingSinceMs) {
+        byte[] packedId = ClickIds.pack(clickId);
+        long hash = hasher.hashBytesToLong(packedId);
+        Generation open = generations.getLast();
+        if (open.items.isEmpty()) {
+            open.oldestMs = stampMs;
+        }
+        open.newestMs = stampMs;
+        Item replaced = open.items.put(clickId, new Item(hash, packedId, waitingSinceMs, value));
+        open.bytes += value.length + (replaced == null ? ITEM_OVERHEAD_BYTES : -replaced.value().length);
+        if (waitingSinceMs != NOT_WAITING) {
+            waiting.add(WaitingIds.fingerprint(hash), waitingSinceMs);
+        }
+    }
+
+    @Override
+    public boolean anyWaiting(long stampMs) {
+        return waiting.anyAt(stampMs);
+    }
+
+    @Override
+    public boolean mayBeWaiting(byte[] packed, int offset) {
+        long hash = hasher.hashBytesToLong(packed, offset, ClickIds.packedLength(packed, offset));
+        return waiting.contains(WaitingIds.fingerprint(hash));
+    }
+
+    @Override
+    public long openBytes() {
+        return generations.getLast().bytes;
+    }
+
+    @Override
+    public long freeze() {
+        if (!generations.getLast().items.isEmpty()) {
+            generations.add(new Generation(generations.getLast().number + 1));
+        }
+        return generations.getLast().number;
+    }
+
+    @Override
+    public CompletableFuture<Flushed> flush(long nextGeneration, long stampMs) {
+        Generation frozen = generations.getFirst();
+        if (frozen.number < nextGeneration) {
+            return loop.background(() -> write(frozen)).thenCompose(run -> {
+                runs.add(run);
+                generations.removeFirst();
+                return flush(nextGeneration, stampMs);
+            });
+        }
+        if (merging == null) {
+            runs.removeIf(run -> stampMs - run.info().span().newestMs() > RETENTION_MS);
+        }
+        List<RunInfo> infos = runs.stream().map(Run::info).toList();
+        merge();
+        return CompletableFuture.completedFuture(new Flushed(
+                Wire.encode(new State(nextGeneration, infos)),
+                infos.stream().map(RunInfo::file).toList()));
+    }
+
+    @Override
+    public void deleteObsolete(List<FileRef> checkpointFiles) {
+        Set<String> kept = new HashSet<>();
+        checkpointFiles.forEach(file -> kept.add(file.name()));
+        runs.forEach(run -> kept.add(run.info().file().name()));
+        if (merging != null) {
+            kept.add(merging.span().fileName());
+        }
+        for (String name : files.list()) {
+            if (name.startsWith(RunInfo.Span.PREFIX) && !kept.contains(name)) {
+                files.delete(name);
+            }
+        }
+    }
+
+    private Run write(Generation frozen) {
+        List<Item> items = new ArrayList<>(frozen.items.values());
+        items.sort(Item.ORDER);
+        RunInfo.Span span = new RunInfo.Span(frozen.number, frozen.number, frozen.oldestMs, frozen.newestMs);
+        return new Run(files, RunWriter.write(files, span, items.iterator(), items.size()));
+    }
+
+    private void merge() {
+        RunMerge merge = merging == null ? RunMerge.plan(runs) : null;
+        if (merge == null) {
+            return;
+        }
+        merging = merge;
+        loop.orStop(loop.background(() -> merge.write(files, hasher)).thenAccept(merged -> {
+            int at = runs.indexOf(merge.inputs().getFirst());
+            runs.removeAll(merge.inputs());
+            runs.add(at, merged);
+            merging = null;
+            merge();
+        }));
+    }
+}
