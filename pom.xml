@@ -8,6 +8,7 @@
 
   <modules>
     <module>core</module>
+    <module>testkit</module>
     <module>storage</module>
     <module>recount</module>
     <module>cluster</module>

@@ -33,7 +33,7 @@ final class PartialCounts {
     private int changes;
 
     void add(long advertiserId, long adId, int minute, int period, int kind, long costMicros) {
-        long slice = (long) minute << 32 | (period << 2 | kind) & 0xFFFF_FFFFL;
+        long slice = ((long) minute << 32) | Integer.toUnsignedLong((period << 2) | kind);
         int slot = slotOf(advertiserId, adId, slice);
         int at = (slots[slot] - 1) * SUM_LONGS;
         if (at < 0) {

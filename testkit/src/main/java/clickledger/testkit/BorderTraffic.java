@@ -1,0 +1,102 @@
+package clickledger.testkit;
+
+import static clickledger.testkit.CountingModel.DAY_MS;
+import static clickledger.testkit.CountingModel.HORIZON_MS;
+import static clickledger.testkit.CountingModel.MINUTE_MS;
+import static clickledger.testkit.CountingModel.REACH_MS;
+
+import clickledger.core.model.Attempt;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** Seeded attempts, verdicts and clock steps on a few ids, which land on the rules' borders or 1 ms beside them. */
+public final class BorderTraffic {
+    private static final long[] LIMITS_MS = {DAY_MS, DAY_MS, HORIZON_MS, HORIZON_MS, DAY_MS - 60 * MINUTE_MS, REACH_MS};
+    private static final long[] COSTS_MICROS = {0, 1, 250_000, 1_000_000_000_000L};
+
+    private final Random random;
+    private final BillingCalendar calendar;
+    private final List<String> clickIds;
+    private final List<Attempt> sent = new ArrayList<>();
+
+    /** The stamps and event times so far, from which the next borders are measured. */
+    private final List<Long> marksMs = new ArrayList<>();
+
+    public BorderTraffic(Random random, BillingCalendar calendar, int ids) {
+        this.random = random;
+        this.calendar = calendar;
+        clickIds = IntStream.range(0, ids)
+                .mapToObj(i -> i % 2 == 0 ? "c" + i : new UUID(random.nextLong(), i).toString())
+                .toList();
+    }
+
+    /** A time at or after {@code nowMs}. */
+    public long nextTimeMs(long nowMs) {
+        marksMs.add(nowMs);
+        long borderMs = switch (random.nextInt(10)) {
+            case 0 -> calendar.cutMs(calendar.firstUncutPeriod(nowMs));
+            case 1 -> nowMs - nowMs % MINUTE_MS + MINUTE_MS;
+            case 2 -> nowMs + random.nextLong(DAY_MS / 2);
+            case 3 -> nowMs + random.nextLong(10 * MINUTE_MS);
+            case 4 -> nowMs + (random.nextInt(6) == 0 ? random.nextLong(REACH_MS / 2) : 0);
+            default -> nearestBorderMs(nowMs);
+        };
+        return Math.max(nowMs, beside(borderMs));
+    }
+
+    public Attempt attempt(long nowMs) {
+        if (!sent.isEmpty() && random.nextInt(5) == 0) {
+            return pick(sent);
+        }
+        long eventTimeMs = beside(
+                switch (random.nextInt(7)) {
+                    case 0 -> nowMs - DAY_MS;
+                    case 1 -> nowMs + 5 * MINUTE_MS;
+                    case 2 -> nowMs - nowMs % MINUTE_MS - MINUTE_MS;
+                    case 3 -> calendar.startMs(calendar.periodOf(nowMs + 5 * MINUTE_MS));
+                    case 4 -> nowMs - random.nextLong(DAY_MS);
+                    default -> nowMs;
+                });
+        long costMicros = COSTS_MICROS[random.nextInt(COSTS_MICROS.length)];
+        String source = random.nextBoolean() ? null : "pub-" + random.nextInt(3);
+        sent.add(new Attempt(
+                pick(clickIds), 1 + random.nextInt(4), 1 + random.nextInt(2), eventTimeMs, costMicros, source));
+        marksMs.add(eventTimeMs);
+        return sent.getLast();
+    }
+
+    public Verdict verdict() {
+        String clickId = pick(clickIds);
+        Long eventTimeMs = null;
+        if (!sent.isEmpty() && random.nextBoolean()) {
+            Attempt named = pick(sent);
+            clickId = named.clickId();
+            eventTimeMs = named.eventTimeMs() + (random.nextInt(8) == 0 ? 1 : 0);
+        }
+        Verdict.Action action = random.nextInt(3) == 0 ? Verdict.Action.RETRACT : Verdict.Action.VOID;
+        String reason = random.nextBoolean() ? null : "click farm \u2116" + random.nextInt(3);
+        return new Verdict("v" + random.nextInt(4), clickId, action, reason, eventTimeMs, "analyst");
+    }
+
+    /** The nearest of a few, or else one jump of 60 days would skip most borders. */
+    private long nearestBorderMs(long nowMs) {
+        return IntStream.range(0, 8)
+                .mapToLong(_ -> pick(marksMs) + LIMITS_MS[random.nextInt(LIMITS_MS.length)])
+                .filter(borderMs -> borderMs >= nowMs)
+                .min()
+                .orElse(nowMs);
+    }
+
+    private long beside(long borderMs) {
+        return borderMs + random.nextInt(3) - 1;
+    }
+
+    private <T> T pick(List<T> from) {
+        return from.get(random.nextInt(from.size()));
+    }
+}

@@ -1,0 +1,82 @@
+package clickledger.testkit;
+
+import clickledger.core.replica.Loop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/** A loop on the test's own thread, whose time moves only when the test says so. A task's exception reaches the test. */
+public final class ManualLoop implements Loop {
+    private record Task(long atMs, long order, Runnable work) {}
+
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::atMs).thenComparingLong(Task::order));
+    private final List<Runnable> held = new ArrayList<>();
+    private boolean holding;
+    private long nowMs;
+    private long scheduled;
+
+    /** Runs every task that is due within this time, new ones too. */
+    public void run(long forMs) {
+        long untilMs = nowMs + forMs;
+        while (!tasks.isEmpty() && tasks.element().atMs() <= untilMs) {
+            Task task = tasks.remove();
+            nowMs = task.atMs();
+            task.work().run();
+        }
+        nowMs = untilMs;
+    }
+
+    /** While true, background work waits, as behind a stalled disk. */
+    public void holdBackground(boolean hold) {
+        holding = hold;
+        if (!hold) {
+            held.forEach(this::execute);
+            held.clear();
+        }
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        schedule(0, task);
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+        tasks.add(new Task(nowMs + delayMs, scheduled++, task));
+    }
+
+    @Override
+    public long elapsedMs() {
+        return nowMs;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> background(Callable<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        if (holding) {
+            held.add(() -> complete(result, work));
+        } else {
+            execute(() -> complete(result, work));
+        }
+        return result;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> query(Callable<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        execute(() -> complete(result, work));
+        return result;
+    }
+
+    private static <T> void complete(CompletableFuture<T> result, Callable<T> work) {
+        try {
+            result.complete(work.call());
+        } catch (Exception failure) {
+            result.completeExceptionally(failure);
+        }
+    }
+}
