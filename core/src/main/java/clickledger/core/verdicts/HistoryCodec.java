@@ -7,7 +7,6 @@ import clickledger.core.clicks.ItemStatus;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.Verdict;
-import clickledger.core.verdicts.VerdictHistory.Key;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +82,7 @@ final class HistoryCodec {
         List<String> verdictIds = new ArrayList<>();
         for (long left = in.readUnsigned(); left > 0; left--) {
             verdictIds.add(readText(in));
-            Key key = new Key();
+            VerdictHistory.Key key = new VerdictHistory.Key();
             key.lastVoidMs = readAge(in, stampMs);
             key.lastRetractionMs = readAge(in, stampMs);
             key.voidMs = readAge(in, stampMs);
