@@ -1,0 +1,132 @@
+package clickledger.cluster.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.config.Member;
+import clickledger.cluster.host.ReplicaHost;
+import clickledger.cluster.host.ReplicaReport;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RouterTest {
+    private static final ShardId SHARD = ShardId.click(0);
+    private static final long PATIENT_MS = 30_000;
+
+    private final List<Member> members = new ArrayList<>();
+    private final List<TestNode> nodes = new ArrayList<>();
+
+    record Ask() implements Request<Answer> {}
+
+    record Answer(int node) {}
+
+    @BeforeEach
+    void start() throws IOException {
+        List<InetSocketAddress> addresses = new ArrayList<>();
+        for (int id = 1; id <= 3; id++) {
+            try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                addresses.add((InetSocketAddress) free.getLocalSocketAddress());
+                members.add(new Member(id, "127.0.0.1:" + free.getLocalPort(), "", ""));
+            }
+        }
+        for (int id = 1; id <= 3; id++) {
+            nodes.add(new TestNode(id));
+            nodes.getLast().transport.listen(addresses.get(id - 1));
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(node -> node.transport.close());
+    }
+
+    @Test
+    void leavesAHungLeaderOnceAnotherIsElected() {
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        nodes.get(1).lead(1, () -> {
+            asked.complete(null);
+            return new CompletableFuture<>();
+        });
+        var answer = nodes.getFirst().router.callLeader(SHARD, new Ask(), PATIENT_MS);
+        assertThat(asked).succeedsWithin(Duration.ofMillis(PATIENT_MS));
+        nodes.get(2).lead(2, () -> CompletableFuture.completedFuture(new Answer(3)));
+        assertThat(answer.join()).isEqualTo(new Answer(3));
+    }
+
+    @Test
+    void saysUnavailableOnlyIfNoTryCanHaveBeenStored() {
+        assertThat(refusal(nodes.getFirst().router.callLeader(SHARD, new Ask(), 100)))
+                .isEqualTo(Refusal.Code.UNAVAILABLE);
+        List<Refusal.Code> codes = new ArrayList<>(List.of(Refusal.Code.UNKNOWN, Refusal.Code.OVERLOADED));
+        nodes.get(1).lead(1, () -> CompletableFuture.failedFuture(new Refusal(codes.removeFirst(), "no")));
+        assertThat(refusal(nodes.getFirst().router.callLeader(SHARD, new Ask(), PATIENT_MS)))
+                .isEqualTo(Refusal.Code.UNKNOWN);
+        assertThat(codes).isEmpty();
+    }
+
+    @Test
+    void aNodeDoesNotAnswerForAnotherCluster() {
+        nodes.get(1).transport.serve(Ask.class, (_, _) -> CompletableFuture.completedFuture(new Answer(2)));
+        assertThat(nodes.getFirst().router.callNode(2, new Ask(), PATIENT_MS).join())
+                .isEqualTo(new Answer(2));
+        try (PeerTransport stranger = new PeerTransport(1, "other", new Directory(members), null)) {
+            assertThat(refusal(stranger.call(2, new Ask(), PATIENT_MS))).isEqualTo(Refusal.Code.UNKNOWN);
+        }
+    }
+
+    private static Refusal.Code refusal(CompletableFuture<?> answer) {
+        return answer.handle((_, failure) -> Refusal.of(failure).code()).join();
+    }
+
+    private final class TestNode implements ReplicaHost {
+        final PeerTransport transport;
+        final Peers peers;
+        final Router router;
+        volatile long term;
+        volatile Supplier<CompletableFuture<?>> answers;
+
+        TestNode(int id) {
+            Directory directory = new Directory(members);
+            transport = new PeerTransport(id, "test", directory, null);
+            peers = new Peers(transport, directory, InstantSource.system());
+            router = new Router(transport, peers);
+        }
+
+        void lead(long newTerm, Supplier<CompletableFuture<?>> newAnswers) {
+            answers = newAnswers;
+            term = newTerm;
+            router.attach(this);
+        }
+
+        @Override
+        public CompletableFuture<?> handle(ShardId shard, Request<?> request) {
+            return answers.get();
+        }
+
+        @Override
+        public List<ReplicaReport> reports() {
+            return List.of(new ReplicaReport(SHARD, true, true, term, 0, List.of(1, 2, 3)));
+        }
+
+        @Override
+        public CompletableFuture<?> handOverLeadership() {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public void close() {}
+    }
+}
