@@ -1,0 +1,106 @@
+package clickledger.client;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a client that has not been opened yet. Start with {@link ClickLedgerClient#to}. */
+public final class ClientOptions {
+    final List<URI> urls;
+
+    @Nullable
+    String token;
+
+    @Nullable
+    Path caFile;
+
+    int batchItems = 500;
+    Duration linger = Duration.ofMillis(5);
+    int bufferBytes = 64 << 20;
+    int minConnections = 0;
+    int maxConnections = 256;
+    int ioThreads = 1;
+    Duration stallTimeout = Duration.ofMillis(300);
+    Duration writeTimeout = Duration.ofMinutes(10);
+    Duration readTimeout = Duration.ofSeconds(15);
+
+    ClientOptions(List<URI> urls) {
+        require(!urls.isEmpty(), "give at least one node's URL");
+        for (URI url : urls) {
+            boolean web = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
+            require(web && url.getHost() != null, "'" + url + "' is not an http:// or https:// URL");
+        }
+        this.urls = List.copyOf(urls);
+    }
+
+    public ClientOptions token(String token) {
+        require(token.matches("[!-~]+"), "a token is printable ASCII without spaces");
+        this.token = token;
+        return this;
+    }
+
+    /** Trusts the certificates in this PEM file, in place of the JVM's. */
+    public ClientOptions caFile(Path caFile) {
+        this.caFile = caFile;
+        return this;
+    }
+
+    /** Submitted items are sent when there are this many, or when the first has waited for {@code linger}. */
+    public ClientOptions batching(int items, Duration linger) {
+        require(items >= 1 && items <= Batch.MAX_ITEMS, "a batch holds 1 to " + Batch.MAX_ITEMS + " items");
+        this.batchItems = items;
+        this.linger = linger;
+        return this;
+    }
+
+    /** Writes block while this many bytes of JSON are unconfirmed. */
+    public ClientOptions bufferBytes(int bytes) {
+        require(bytes > 0, "the buffer must be positive");
+        this.bufferBytes = bytes;
+        return this;
+    }
+
+    /** Over all nodes. Requests open new connections until there are {@code min}, and then take turns on them. */
+    public ClientOptions connections(int min, int max) {
+        require(min >= 0 && max >= Math.max(1, min), "connections must be at least 1");
+        this.minConnections = min;
+        this.maxConnections = max;
+        return this;
+    }
+
+    public ClientOptions ioThreads(int threads) {
+        require(threads > 0, "threads must be at least 1");
+        this.ioThreads = threads;
+        return this;
+    }
+
+    /** A silent node has this long to answer a health check before its requests move to the others. */
+    public ClientOptions stallTimeout(Duration timeout) {
+        this.stallTimeout = timeout;
+        return this;
+    }
+
+    /** An item that is still unconfirmed after this long is handed back with {@link Outcome.Status#RETRY}. */
+    public ClientOptions writeTimeout(Duration timeout) {
+        this.writeTimeout = timeout;
+        return this;
+    }
+
+    /** How long any other request is waited for and repeated. */
+    public ClientOptions readTimeout(Duration timeout) {
+        this.readTimeout = timeout;
+        return this;
+    }
+
+    public ClickLedgerClient open() {
+        return new ClickLedgerClient(this);
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}
