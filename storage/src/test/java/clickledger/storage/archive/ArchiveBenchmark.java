@@ -1,0 +1,57 @@
+package clickledger.storage.archive;
+
+import clickledger.core.archive.ArchivedSegment;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.model.Attempt;
+import clickledger.core.replica.ShardId;
+import java.lang.management.ManagementFactory;
+import java.util.SplittableRandom;
+import java.util.UUID;
+
+/** Prints the CPU and the bytes that a row costs in the archive, on one thread and without a disk. */
+final class ArchiveBenchmark {
+    private static final int ROWS = 1 << 20;
+    private static final int LOOKUPS = 2000;
+
+    private ArchiveBenchmark() {}
+
+    public static void main(String[] args) {
+        SplittableRandom random = new SplittableRandom(1);
+        SampleSegment rows = traffic(random);
+        ParquetArchive format = new ParquetArchive();
+        for (int round = 0; round < 8; round++) {
+            MemoryFileStore store = new MemoryFileStore();
+            long start = cpuNs();
+            ArchivedSegment segment = format.write(store, ShardId.click(0), rows);
+            long written = cpuNs();
+            for (int i = 0; i < LOOKUPS; i++) {
+                format.attemptsAt(store, segment, new long[] {segment.firstPosition() + random.nextInt(ROWS)});
+            }
+            System.out.printf(
+                    "write %d ns and %.1f bytes a row; one row from an unopened file %d us%n",
+                    (written - start) / ROWS,
+                    segment.attempts().ref().sizeBytes() / (double) ROWS,
+                    (cpuNs() - written) / LOOKUPS / 1000);
+        }
+    }
+
+    /** Random UUIDs, 3 million ads with Zipf skew, a viral ad with 40% of the clicks, and 5% up to 6 h late. */
+    private static SampleSegment traffic(SplittableRandom random) {
+        SampleSegment rows = new SampleSegment();
+        for (int i = 0; i < ROWS; i++) {
+            long stampMs = 1_799_150_400_000L + i / 800 * 10;
+            long rank = random.nextInt(10) < 4 ? 1 : (long) Math.pow(3e6, random.nextDouble());
+            long ad = 1 + rank * 1_000_003 % 3_000_000;
+            long ageMs = random.nextInt(random.nextInt(20) == 0 ? 21_600_000 : 2_000);
+            String id = new UUID(random.nextLong(), random.nextLong()).toString();
+            String source = "pub-" + (long) Math.pow(1000, random.nextDouble());
+            long cost = 10_000L * (1 + random.nextInt(200));
+            rows.add(stampMs, new Attempt(id, 1 + ad % 400_000, ad, stampMs - ageMs, cost, source));
+        }
+        return rows;
+    }
+
+    private static long cpuNs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+}

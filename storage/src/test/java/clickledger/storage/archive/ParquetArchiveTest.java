@@ -1,0 +1,220 @@
+package clickledger.storage.archive;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.archive.ArchiveFile;
+import clickledger.core.archive.ArchiveNames;
+import clickledger.core.archive.ArchivedSegment;
+import clickledger.core.ids.ArchivedRows.Row;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ParquetArchiveTest {
+    private static final long START_MS = 1_799_150_400_000L;
+
+    private final ParquetArchive format = new ParquetArchive();
+    private final MemoryFileStore store = new MemoryFileStore();
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 1023, 1024, 1025, 131_072, 140_000})
+    void ourReaderAndDuckDbBothReadBackEveryField(int attempts) throws Exception {
+        SampleSegment rows = awkwardRows(attempts, attempts);
+        ArchivedSegment segment = write(rows);
+
+        for (SampleSegment read : List.of(scan(segment), readWithDuckDb(segment))) {
+            assertThat(read.attempts).isEqualTo(rows.attempts);
+            assertThat(read.verdicts).isEqualTo(rows.verdicts);
+        }
+    }
+
+    @Test
+    void columnsThatAreAllNullOrAllEmptyAreReadable() throws Exception {
+        SampleSegment rows = new SampleSegment();
+        for (int i = 0; i < 2500; i++) {
+            rows.add(START_MS, new Attempt("c" + i, 1, 1, START_MS, 0, i < 1024 ? "" : null));
+            rows.add(START_MS, new Verdict("v", "c" + i, Verdict.Action.VOID, null, null, ""));
+        }
+        ArchivedSegment segment = write(rows);
+
+        for (SampleSegment read : List.of(scan(segment), readWithDuckDb(segment))) {
+            assertThat(read.attempts).isEqualTo(rows.attempts);
+            assertThat(read.verdicts).isEqualTo(rows.verdicts);
+        }
+    }
+
+    @Test
+    void theManifestLineDescribesTheFiles() throws Exception {
+        SampleSegment rows = new SampleSegment();
+        rows.add(START_MS, new Attempt("a", 1, 2, START_MS - 9, 3, null));
+        rows.add(START_MS + 5, new Attempt("b", 1, 2, START_MS + 4, 3, null));
+        ArchivedSegment segment = write(rows);
+
+        String name = store.list().getFirst();
+        String sha256 =
+                HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(store.bytes(name)));
+        assertThat(store.list()).containsExactly("attempts-click-3-0000000007-" + sha256.substring(0, 16) + ".parquet");
+        assertThat(ArchiveNames.segmentOf(name)).hasValue(7);
+        ArchiveFile file = new ArchiveFile(segment.attempts().ref(), sha256, 2, START_MS - 9, START_MS + 4);
+        assertThat(segment)
+                .isEqualTo(new ArchivedSegment(7, SampleSegment.FIRST_POSITION, START_MS, START_MS + 5, file, null));
+    }
+
+    @Test
+    void equalRowsGiveEqualFiles() {
+        assertThat(write(awkwardRows(1, 5000))).isEqualTo(write(awkwardRows(1, 5000)));
+        assertThat(store.list()).hasSize(2);
+    }
+
+    @Test
+    void scatteredPositionsAreFoundAmongBurstsOfVerdicts() {
+        SampleSegment rows = awkwardRows(2, 140_000);
+        for (int i = 0; i < 50_000; i++) {
+            rows.add(2 * START_MS, new Verdict("v" + i, "c", Verdict.Action.VOID, null, null, "rule"));
+        }
+        rows.add(2 * START_MS, new Attempt("last", 1, 1, START_MS, 1, null));
+        ArchivedSegment segment = write(rows);
+        SplittableRandom random = new SplittableRandom(2);
+        List<Row> wanted = rows.attempts.stream()
+                .filter(row -> random.nextInt(500) == 0 || row.stampMs() == 2 * START_MS)
+                .toList();
+
+        long[] positions = wanted.stream().mapToLong(Row::position).toArray();
+        assertThat(format.attemptsAt(store, segment, positions)).isEqualTo(wanted);
+        long[] verdict = {rows.verdicts.getFirst().position()};
+        assertThatThrownBy(() -> format.attemptsAt(store, segment, verdict)).hasMessageContaining("has no attempt at");
+    }
+
+    @Test
+    void noFlippedBitGivesAWrongRow() {
+        SampleSegment rows = new SampleSegment();
+        for (int i = 0; i < 1030; i++) {
+            rows.add(START_MS + i, new Attempt("c" + i % 10, 1 + i % 2, 2, START_MS, 3, i % 2 == 0 ? "s" : null));
+        }
+        ArchivedSegment segment = write(rows);
+        List<Row> wanted = List.of(rows.attempts.getFirst(), rows.attempts.getLast());
+        long[] positions = wanted.stream().mapToLong(Row::position).toArray();
+        byte[] bytes = store.bytes(segment.attempts().ref().name());
+        int noticed = 0;
+
+        for (int bit = 0; bit < 8 * bytes.length; bit++) {
+            bytes[bit / 8] ^= (byte) (1 << bit % 8);
+            try {
+                assertThat(format.attemptsAt(store, segment, positions)).isEqualTo(wanted);
+            } catch (DamagedFileException expected) {
+                noticed++;
+            }
+            bytes[bit / 8] ^= (byte) (1 << bit % 8);
+        }
+
+        assertThat(noticed).isGreaterThan(4 * bytes.length);
+    }
+
+    @Test
+    void aNewerFormatIsRefusedByName() {
+        ArchivedSegment segment = write(awkwardRows(3, 10));
+        byte[] bytes = store.bytes(segment.attempts().ref().name());
+        int key = new String(bytes, ISO_8859_1).indexOf(ParquetLayout.FORMAT_KEY);
+        bytes[new String(bytes, ISO_8859_1).indexOf('1', key)] = '2';
+
+        assertThatThrownBy(() -> scan(segment)).hasMessageContaining("archive format 2");
+    }
+
+    private ArchivedSegment write(SampleSegment rows) {
+        return format.write(store, ShardId.click(3), rows);
+    }
+
+    private SampleSegment scan(ArchivedSegment segment) {
+        SampleSegment read = new SampleSegment();
+        format.scan(store, segment, read);
+        return read;
+    }
+
+    private static SampleSegment awkwardRows(long seed, int attempts) {
+        SplittableRandom random = new SplittableRandom(seed);
+        SampleSegment rows = new SampleSegment();
+        long stampMs = START_MS;
+        String[] texts = {null, "", "pub-88", "=1+1", "é€😀".repeat(40)};
+        for (int i = 0; i < attempts; i++) {
+            stampMs += random.nextInt(3);
+            String id = switch (random.nextInt(4)) {
+                case 0 -> " ~\"".repeat(42) + "ab";
+                case 1 -> Integer.toString(i);
+                default -> new UUID(random.nextLong(), random.nextLong()).toString();
+            };
+            long advertiser = random.nextBoolean() ? 1 : Long.MAX_VALUE - random.nextInt(9);
+            long eventTimeMs = random.nextInt(9) == 0 ? random.nextLong() : stampMs - random.nextInt(86_400_000);
+            long cost = random.nextLong(1_000_000_000_001L);
+            String text = texts[random.nextInt(texts.length)];
+            rows.add(stampMs, new Attempt(id, advertiser, random.nextLong(1, Long.MAX_VALUE), eventTimeMs, cost, text));
+            if (i % 50 == 0) {
+                Verdict.Action action = Verdict.Action.values()[random.nextInt(2)];
+                rows.add(stampMs, new Verdict("v" + i, id, action, text, i % 3 == 0 ? null : eventTimeMs, "admin"));
+            }
+        }
+        return rows;
+    }
+
+    private SampleSegment readWithDuckDb(ArchivedSegment segment) throws IOException, SQLException {
+        SampleSegment read = new SampleSegment();
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement sql = duckDb.createStatement()) {
+            try (ResultSet row = sql.executeQuery(selectAll(segment.attempts()))) {
+                while (row.next()) {
+                    Attempt attempt = new Attempt(
+                            row.getString("click_id"),
+                            row.getLong("advertiser_id"),
+                            row.getLong("ad_id"),
+                            row.getLong("event_time_ms"),
+                            row.getLong("cost_micros"),
+                            row.getString("source"));
+                    read.attempts.add(new Row(row.getLong("position"), row.getLong("stamp_ms"), attempt));
+                }
+            }
+            try (ResultSet row = sql.executeQuery(selectAll(segment.verdicts()))) {
+                while (row.next()) {
+                    Verdict verdict = new Verdict(
+                            row.getString("verdict_id"),
+                            row.getString("click_id"),
+                            Verdict.Action.valueOf(row.getString("action").toUpperCase(Locale.ROOT)),
+                            row.getString("reason"),
+                            (Long) row.getObject("event_time_ms"),
+                            row.getString("author"));
+                    read.verdict(row.getLong("position"), row.getLong("stamp_ms"), verdict);
+                }
+            }
+        }
+        return read;
+    }
+
+    private String selectAll(ArchiveFile file) throws IOException {
+        Path path = Files.write(
+                folder.resolve(file.ref().name()), store.bytes(file.ref().name()));
+        return "SELECT * FROM '" + path + "' ORDER BY position";
+    }
+}
