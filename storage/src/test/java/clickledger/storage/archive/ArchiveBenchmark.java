@@ -39,7 +39,7 @@ final class ArchiveBenchmark {
     private static SampleSegment traffic(SplittableRandom random) {
         SampleSegment rows = new SampleSegment();
         for (int i = 0; i < ROWS; i++) {
-            long stampMs = 1_799_150_400_000L + i / 800 * 10;
+            long stampMs = 1_799_150_400_000L + i / 800 * 10L;
             long rank = random.nextInt(10) < 4 ? 1 : (long) Math.pow(3e6, random.nextDouble());
             long ad = 1 + rank * 1_000_003 % 3_000_000;
             long ageMs = random.nextInt(random.nextInt(20) == 0 ? 21_600_000 : 2_000);
