@@ -173,7 +173,7 @@ class ParquetArchiveTest {
             String text = texts[random.nextInt(texts.length)];
             rows.add(stampMs, new Attempt(id, advertiser, random.nextLong(1, Long.MAX_VALUE), eventTimeMs, cost, text));
             if (i % 50 == 0) {
-                Verdict.Action action = Verdict.Action.values()[random.nextInt(2)];
+                Verdict.Action action = random.nextBoolean() ? Verdict.Action.VOID : Verdict.Action.RETRACT;
                 rows.add(stampMs, new Verdict("v" + i, id, action, text, i % 3 == 0 ? null : eventTimeMs, "admin"));
             }
         }
