@@ -1,0 +1,256 @@
+package clickledger.storage.ids;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import clickledger.core.io.CheckedFile;
+import clickledger.core.io.FileStore;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells which segments may hold the ids of one hash range. Each id has one entry, in either of two {@link Line lines}: a
+ * fingerprint, and a tag that names a group of {@code 2^groupBits} neighbouring segments, modulo the number of tags. Its
+ * size is fixed. Once it is spilled to a file it can only be searched.
+ */
+final class CuckooTable {
+    /** Freeing shared memory pauses every thread, so small tables are left to the garbage collector. */
+    private static final int MAX_COLLECTED_BYTES = 64 * 1024;
+
+    private static final int COPY_BYTES = 16 * 1024;
+
+    private final int depth;
+    private final int lines;
+    private final int groupBits;
+    private @Nullable Arena arena;
+    private MemorySegment memory;
+    private @Nullable CheckedFile file;
+
+    /** Entries that found no room, each beneath the lower of its two lines. Empty unless many hashes are equal. */
+    private final LongList overflow = new LongList();
+
+    private long firstSegment;
+    private int size;
+
+    /** For the hashes of a range of that depth, and for segments from {@code firstSegment} on. */
+    CuckooTable(int depth, int lines, int groupBits, long firstSegment) {
+        this.depth = depth;
+        this.lines = lines;
+        this.groupBits = groupBits;
+        this.firstSegment = firstSegment;
+        long bytes = (long) lines * Line.BYTES;
+        arena = bytes > MAX_COLLECTED_BYTES ? Arena.ofShared() : null;
+        memory = (arena == null ? Arena.ofAuto() : arena).allocate(bytes, Line.BYTES);
+    }
+
+    /** Reads the hash's lines, so that a batch's cache misses overlap. */
+    int touch(long hash) {
+        long first = firstLine(hash);
+        return Line.count(memory, first) + Line.count(memory, otherLine(first, fingerprint(hash)));
+    }
+
+    /** Adds the segments before {@code endSegment} that may hold the hash. Some may be added twice. */
+    void search(long hash, long endSegment, LongList into) {
+        int fingerprint = fingerprint(hash);
+        long first = firstLine(hash);
+        long second = otherLine(first, fingerprint);
+        if (file != null) {
+            searchLine(load(file, first), fingerprint, endSegment, into);
+            searchLine(load(file, second), fingerprint, endSegment, into);
+        } else {
+            searchLine(first, fingerprint, endSegment, into);
+            searchLine(second, fingerprint, endSegment, into);
+        }
+        for (int i = 0; i < overflow.size(); i++) {
+            int entry = (int) overflow.get(i);
+            if (overflow.get(i) == overflowed(first, second, entry) && (entry & Line.FINGERPRINT_MASK) == fingerprint) {
+                addGroup(entry, endSegment, into);
+            }
+        }
+    }
+
+    /** The segment must be within reach of the tags: see {@link #groupsThrough}. */
+    void add(long hash, long segment) {
+        int entry = entry(hash, segment);
+        long first = firstLine(hash);
+        long second = otherLine(first, entry & Line.FINGERPRINT_MASK);
+        int firstCount = Line.count(memory, first);
+        int secondCount = Line.count(memory, second);
+        int count = Math.min(firstCount, secondCount);
+        if (count < Line.ENTRIES) {
+            // Which line is emptier can't be predicted, so it is chosen without a branch.
+            long emptier = first ^ ((first ^ second) & ((secondCount - firstCount) >> 31));
+            Line.append(memory, emptier, count, entry);
+        } else if (!displace(first, entry) && !displace(second, entry)) {
+            overflow.add(overflowed(first, second, entry));
+        }
+        size++;
+    }
+
+    /** Takes out an entry that was added. Equal entries are interchangeable, so no other id loses its own. */
+    void remove(long hash, long segment) {
+        if (segment < firstSegment) {
+            return;
+        }
+        int entry = entry(hash, segment);
+        long first = firstLine(hash);
+        long second = otherLine(first, entry & Line.FINGERPRINT_MASK);
+        size--;
+        if (Line.remove(memory, first, entry) || Line.remove(memory, second, entry)) {
+            return;
+        }
+        for (int i = 0; i < overflow.size(); i++) {
+            if (overflow.get(i) == overflowed(first, second, entry)) {
+                overflow.removeAt(i);
+                return;
+            }
+        }
+        throw new IllegalStateException("the fingerprint table has lost an id of segment " + segment);
+    }
+
+    /** Removes the entries of the groups that end before the segment, which frees their tags. */
+    void removeBefore(long segment) {
+        long expired = groupsThrough(segment) - 1;
+        if (expired <= 0) {
+            return;
+        }
+        for (long line = 0; line < memory.byteSize(); line += Line.BYTES) {
+            for (int index = Line.count(memory, line) - 1; index >= 0; index--) {
+                if (groupOffset(Line.get(memory, line, index)) < expired) {
+                    Line.removeAt(memory, line, index);
+                    size--;
+                }
+            }
+        }
+        for (int i = overflow.size() - 1; i >= 0; i--) {
+            if (groupOffset((int) overflow.get(i)) < expired) {
+                overflow.removeAt(i);
+                size--;
+            }
+        }
+        firstSegment = segment;
+    }
+
+    /** How many tags the segments up to this one take. It must not be more than there are. */
+    long groupsThrough(long segment) {
+        return (segment >> groupBits) - (firstSegment >> groupBits) + 1;
+    }
+
+    void spill(FileStore store, String name) {
+        try (CheckedFile.Writer writer = new CheckedFile.Writer(store, name)) {
+            byte[] chunk = new byte[COPY_BYTES];
+            for (long at = 0; at < memory.byteSize(); at += chunk.length) {
+                int length = (int) Math.min(chunk.length, memory.byteSize() - at);
+                MemorySegment.copy(memory, JAVA_BYTE, at, chunk, 0, length);
+                writer.write(chunk, 0, length);
+            }
+            file = new CheckedFile(store, writer.finish());
+        } finally {
+            free();
+        }
+        memory = Arena.ofAuto().allocate(Line.BYTES);
+    }
+
+    void deleteSpill() {
+        if (file != null) {
+            file.store().delete(file.ref().name());
+        }
+    }
+
+    void free() {
+        if (arena != null) {
+            arena.close();
+            arena = null;
+        }
+    }
+
+    int size() {
+        return size;
+    }
+
+    int lines() {
+        return lines;
+    }
+
+    int groupBits() {
+        return groupBits;
+    }
+
+    long memoryBytes() {
+        return memory.byteSize();
+    }
+
+    private void searchLine(long line, int fingerprint, long endSegment, LongList into) {
+        if (Line.hasFingerprint(memory, line, fingerprint)) {
+            addGroups(line, fingerprint, endSegment, into);
+        }
+    }
+
+    private void addGroups(long line, int fingerprint, long endSegment, LongList into) {
+        for (int index = Line.count(memory, line) - 1; index >= 0; index--) {
+            int entry = Line.get(memory, line, index);
+            if ((entry & Line.FINGERPRINT_MASK) == fingerprint) {
+                addGroup(entry, endSegment, into);
+            }
+        }
+    }
+
+    private void addGroup(int entry, long endSegment, LongList into) {
+        long group = (firstSegment >> groupBits) + groupOffset(entry);
+        long end = Math.min(endSegment, (group + 1) << groupBits);
+        for (long segment = Math.max(firstSegment, group << groupBits); segment < end; segment++) {
+            into.add(segment);
+        }
+    }
+
+    /** Copies a spilled line into the one line of memory that is left, and returns where it is. */
+    private long load(CheckedFile from, long line) {
+        MemorySegment.copy(from.read(line, Line.BYTES), 0, memory, JAVA_BYTE, 0, Line.BYTES);
+        return 0;
+    }
+
+    /** Makes room in a full line by moving one of its entries to that entry's other line. */
+    private boolean displace(long line, int entry) {
+        for (int index = Line.ENTRIES - 1; index >= 0; index--) {
+            int resident = Line.get(memory, line, index);
+            long other = otherLine(line, resident & Line.FINGERPRINT_MASK);
+            int count = Line.count(memory, other);
+            if (count < Line.ENTRIES) {
+                Line.append(memory, other, count, resident);
+                Line.set(memory, line, index, entry);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int groupOffset(int entry) {
+        return ((entry >>> Line.FINGERPRINT_BITS) - (int) (firstSegment >> groupBits)) & (Line.TAGS - 1);
+    }
+
+    private int entry(long hash, long segment) {
+        return ((int) (segment >> groupBits) & (Line.TAGS - 1)) << Line.FINGERPRINT_BITS | fingerprint(hash);
+    }
+
+    private long firstLine(long hash) {
+        return lineOf((int) (hash << depth >>> Integer.SIZE));
+    }
+
+    /** Applied twice it gives the first line again, so an entry can be moved without its id. */
+    private long otherLine(long line, int fingerprint) {
+        long other = lineOf(fingerprint * 0x9E3779B9) - line;
+        return other + ((other >> 63) & ((long) lines * Line.BYTES));
+    }
+
+    private long lineOf(int fraction) {
+        return (Integer.toUnsignedLong(fraction) * lines >>> Integer.SIZE) * Line.BYTES;
+    }
+
+    private static int fingerprint(long hash) {
+        return Math.max(1, (int) (hash >>> IdHash.SPARE_BITS) & Line.FINGERPRINT_MASK);
+    }
+
+    private static long overflowed(long first, long second, int entry) {
+        return Math.min(first, second) << Integer.SIZE | entry;
+    }
+}

@@ -1,0 +1,46 @@
+package clickledger.storage.ids;
+
+import clickledger.core.io.CheckedFile;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+
+/** What the index's stored formats share: names, a version, and big-endian integers. */
+final class Formats {
+    static final String PREFIX = "ids-";
+    static final int VERSION = 1;
+
+    private Formats() {}
+
+    static String rowsName(long segment) {
+        return String.format(Locale.ROOT, "%s%010d.rows", PREFIX, segment);
+    }
+
+    static String locatorName(long segment) {
+        return String.format(Locale.ROOT, "%s%010d.locator", PREFIX, segment);
+    }
+
+    static String spillName(long number) {
+        return PREFIX + number + ".spill";
+    }
+
+    static void requireVersion(long version, String what) {
+        if (version != VERSION) {
+            throw new IllegalStateException(
+                    what + " has format version " + version + ", but this release reads only version " + VERSION);
+        }
+    }
+
+    static void writeInts(CheckedFile.Writer file, int... values) {
+        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * values.length);
+        bytes.asIntBuffer().put(values);
+        file.write(bytes.array());
+    }
+
+    static int[] readInts(CheckedFile file, long position, int count) {
+        int[] values = new int[count];
+        ByteBuffer.wrap(file.read(position, Integer.BYTES * count))
+                .asIntBuffer()
+                .get(values);
+        return values;
+    }
+}

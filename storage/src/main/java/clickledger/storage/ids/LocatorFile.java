@@ -1,0 +1,236 @@
+package clickledger.storage.ids;
+
+import clickledger.core.ids.Decision;
+import clickledger.core.io.CheckedFile;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leads from a hash to a segment's rows, with their decisions, in six bytes a row. Entries lie in buckets by the top
+ * bits of their hash, so an entry holds only the other bits, a kind and a row number.
+ *
+ * <p>There are two sections. The main one has what deduplication and verdicts need. The side one has the invalid
+ * attempts and the duplicates that a later one in the segment replaced, so a flood of those slows no other lookup.
+ */
+final class LocatorFile implements Locator {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int ENTRY_BYTES = 6;
+    private static final int KIND_BITS = 2;
+    private static final int KIND_MASK = (1 << KIND_BITS) - 1;
+
+    /** A bucket has up to 2^6 rows: what an entry has left for the row number, beside the bits that buckets save. */
+    private static final int BUCKET_ROW_BITS = ENTRY_BYTES * Byte.SIZE - IdHash.BITS - KIND_BITS;
+
+    private static final int HEADER_INTS = 2;
+
+    private static final int LATEST_CLICK = 0;
+    private static final int LATEST_DUPLICATE = 1;
+    private static final int REPLACED_CLICK = 2;
+    private static final int MOVED = 3;
+    private static final int SIDE_INVALID = 0;
+    private static final int SIDE_DUPLICATE = 1;
+
+    private final CheckedFile file;
+    private final int bucketBits;
+    private final int @Nullable [] mainDirectory;
+
+    /** With {@code resident}, the main section's directory is kept in memory, so a lookup there costs one read. */
+    LocatorFile(CheckedFile file, boolean resident) {
+        this.file = file;
+        int[] header = Formats.readInts(file, 0, HEADER_INTS);
+        Formats.requireVersion(header[0], file.ref().name());
+        bucketBits = header[1];
+        mainDirectory = resident ? Formats.readInts(file, HEADER_INTS * Integer.BYTES, (1 << bucketBits) + 1) : null;
+    }
+
+    static FileRef write(FileStore store, long segment, RowMarks marks, long[] moves) {
+        long largest = marks.count() - 1;
+        for (long move : moves) {
+            largest = Math.max(largest, move & ~IdHash.MASK);
+        }
+        int bucketBits = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(largest) - BUCKET_ROW_BITS);
+        int[] directory = new int[(2 << bucketBits) + 1];
+        forEachEntry(marks, moves, bucketBits, (bucket, entry) -> directory[bucket + 1]++);
+        for (int bucket = 1; bucket < directory.length; bucket++) {
+            directory[bucket] += directory[bucket - 1];
+        }
+        long[] entries = new long[directory[directory.length - 1]];
+        int[] next = directory.clone();
+        forEachEntry(marks, moves, bucketBits, (bucket, entry) -> entries[next[bucket]++] = entry);
+        try (CheckedFile.Writer file = new CheckedFile.Writer(store, Formats.locatorName(segment))) {
+            Formats.writeInts(file, Formats.VERSION, bucketBits);
+            Formats.writeInts(file, directory);
+            writeEntries(file, entries);
+            return file.finish();
+        }
+    }
+
+    /** Adds the rows that are the last valid attempt in the segment of some id with this hash. */
+    void latestRows(long hash, LongList into) {
+        byte[] entries = readBucket(HashRange.top(hash, bucketBits));
+        for (int at = 0; at < entries.length - Long.BYTES; at += ENTRY_BYTES) {
+            long entry = entryAt(entries, at);
+            if (hasHash(entry, hash) && kindOf(entry) <= LATEST_DUPLICATE) {
+                into.add(valueOf(entry));
+            }
+        }
+    }
+
+    @Override
+    public List<Match> matches(long[] hashes, boolean clicksOnly) {
+        List<Match> matches = new ArrayList<>();
+        for (long hash : hashes) {
+            addMatches(hash, clicksOnly, matches);
+        }
+        matches.sort(Comparator.comparingInt(Match::row));
+        return matches;
+    }
+
+    private void addMatches(long hash, boolean clicksOnly, List<Match> matches) {
+        for (int side = 0; side < (clicksOnly ? 1 : 2); side++) {
+            byte[] entries = readBucket((side << bucketBits) + HashRange.top(hash, bucketBits));
+            for (int at = 0; at < entries.length - Long.BYTES; at += ENTRY_BYTES) {
+                long entry = entryAt(entries, at);
+                if (hasHash(entry, hash) && kindOf(entry) != MOVED) {
+                    Decision decision = decisionOf(side == 1, kindOf(entry));
+                    if (!clicksOnly || decision == Decision.CLICK) {
+                        matches.add(new Match(valueOf(entry), decision));
+                    }
+                }
+            }
+        }
+    }
+
+    void visitIds(HashRange range, IdVisitor visitor) {
+        int first = range.firstBucket(bucketBits);
+        int buckets = range.lastBucket(bucketBits) - first + 1;
+        int[] bounds = bounds(first, buckets);
+        byte[] entries = readEntries(bounds[0], bounds[buckets]);
+        int at = 0;
+        for (int i = 0; i < buckets; i++) {
+            long top = (long) (first + i) << 1 << (Long.SIZE - 1 - bucketBits);
+            for (int end = (bounds[i + 1] - bounds[0]) * ENTRY_BYTES; at < end; at += ENTRY_BYTES) {
+                long entry = entryAt(entries, at);
+                long hash = top | (entry >>> valueBits() >>> KIND_BITS << IdHash.SPARE_BITS);
+                if (!range.contains(hash)) {
+                    continue;
+                }
+                if (kindOf(entry) <= LATEST_DUPLICATE) {
+                    visitor.present(hash);
+                } else if (kindOf(entry) == MOVED) {
+                    visitor.moved(hash, valueOf(entry));
+                }
+            }
+        }
+    }
+
+    long memoryBytes() {
+        return mainDirectory == null ? 0 : (long) Integer.BYTES * mainDirectory.length;
+    }
+
+    private interface EntrySink {
+        void accept(int bucket, long entry);
+    }
+
+    private static void forEachEntry(RowMarks marks, long[] moves, int bucketBits, EntrySink sink) {
+        // Moves come first, so that a table that is being filled never holds an id twice.
+        for (long move : moves) {
+            sink.accept(HashRange.top(move, bucketBits), entry(move, MOVED, move & ~IdHash.MASK, bucketBits));
+        }
+        for (int row = 0; row < marks.count(); row++) {
+            long mark = marks.marks()[row];
+            int rowKind = RowMarks.kindOf(mark);
+            if (rowKind == RowWriter.VERDICT) {
+                continue;
+            }
+            boolean replaced = RowMarks.isReplaced(mark);
+            int bucket = HashRange.top(mark, bucketBits);
+            int kind;
+            if (rowKind == RowWriter.CLICK) {
+                kind = replaced ? REPLACED_CLICK : LATEST_CLICK;
+            } else if (rowKind == RowWriter.DUPLICATE && !replaced) {
+                kind = LATEST_DUPLICATE;
+            } else {
+                kind = rowKind == RowWriter.DUPLICATE ? SIDE_DUPLICATE : SIDE_INVALID;
+                bucket += 1 << bucketBits;
+            }
+            sink.accept(bucket, entry(mark, kind, row, bucketBits));
+        }
+    }
+
+    private static long entry(long hash, int kind, long value, int bucketBits) {
+        return ((remainder(hash, bucketBits) << KIND_BITS | kind) << (bucketBits + BUCKET_ROW_BITS)) | value;
+    }
+
+    private static long remainder(long hash, int bucketBits) {
+        return hash << bucketBits >>> (IdHash.SPARE_BITS + bucketBits);
+    }
+
+    private static void writeEntries(CheckedFile.Writer file, long[] entries) {
+        int chunkEntries = Math.min(entries.length, 4096);
+        byte[] chunk = new byte[chunkEntries * ENTRY_BYTES + Long.BYTES];
+        for (int from = 0; from < entries.length; from += chunkEntries) {
+            int count = Math.min(chunkEntries, entries.length - from);
+            for (int i = 0; i < count; i++) {
+                LONGS.set(chunk, i * ENTRY_BYTES, entries[from + i]);
+            }
+            file.write(chunk, 0, count * ENTRY_BYTES);
+        }
+    }
+
+    private static Decision decisionOf(boolean side, int kind) {
+        if (side) {
+            return kind == SIDE_INVALID ? Decision.INVALID : Decision.DUPLICATE;
+        }
+        return kind == LATEST_DUPLICATE ? Decision.DUPLICATE : Decision.CLICK;
+    }
+
+    private static long entryAt(byte[] entries, int at) {
+        return (long) LONGS.get(entries, at) & ((1L << (ENTRY_BYTES * Byte.SIZE)) - 1);
+    }
+
+    private boolean hasHash(long entry, long hash) {
+        return entry >>> valueBits() >>> KIND_BITS == remainder(hash, bucketBits);
+    }
+
+    private int kindOf(long entry) {
+        return (int) (entry >>> valueBits()) & KIND_MASK;
+    }
+
+    private int valueOf(long entry) {
+        return (int) entry & ((1 << valueBits()) - 1);
+    }
+
+    private int valueBits() {
+        return bucketBits + BUCKET_ROW_BITS;
+    }
+
+    private byte[] readBucket(int bucket) {
+        int[] bounds = bounds(bucket, 1);
+        return readEntries(bounds[0], bounds[1]);
+    }
+
+    private int[] bounds(int firstBucket, int buckets) {
+        if (mainDirectory != null && firstBucket + buckets < mainDirectory.length) {
+            return Arrays.copyOfRange(mainDirectory, firstBucket, firstBucket + buckets + 1);
+        }
+        return Formats.readInts(file, (long) (HEADER_INTS + firstBucket) * Integer.BYTES, buckets + 1);
+    }
+
+    /** The array has eight spare bytes, so that the last entry can be read as a long. */
+    private byte[] readEntries(int from, int to) {
+        long entriesStart = (HEADER_INTS + (2L << bucketBits) + 1) * Integer.BYTES;
+        int length = (to - from) * ENTRY_BYTES;
+        byte[] entries = new byte[length + Long.BYTES];
+        file.read(entriesStart + (long) from * ENTRY_BYTES, entries, 0, length);
+        return entries;
+    }
+}

@@ -1,0 +1,26 @@
+package clickledger.storage.ids;
+
+import java.util.function.Consumer;
+
+/** The first {@code count} rows of a {@link RowWriter}, which fill the first {@code length} bytes. */
+record PackedRows(byte[] bytes, int length, int[] groupOffsets, int count, SourceDictionary.Packed dictionary)
+        implements Rows {
+
+    @Override
+    public RowCursor read(int row) {
+        return new RowCursor(bytes, groupOffsets[row / RowWriter.GROUP_ROWS], length)
+                .skip(row % RowWriter.GROUP_ROWS + 1);
+    }
+
+    @Override
+    public void forEach(Consumer<RowCursor> action) {
+        for (RowCursor row = new RowCursor(bytes, 0, length); row.next(); ) {
+            action.accept(row);
+        }
+    }
+
+    @Override
+    public byte[][] sources() {
+        return dictionary.unpack();
+    }
+}

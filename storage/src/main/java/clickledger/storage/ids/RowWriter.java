@@ -1,0 +1,155 @@
+package clickledger.storage.ids;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.core.ids.Decision;
+import clickledger.core.ids.KnownClick;
+import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.Verdict;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs a segment's rows, in the form that they have both in memory and in the rows file. {@link RowCursor} reads them,
+ * and docs/internals/id-index.md describes them.
+ */
+final class RowWriter {
+    /** A group's first row states its stamp, so reading can start at any group. */
+    static final int GROUP_ROWS = 16;
+
+    static final int KIND_MASK = 3;
+    static final int INVALID = 0;
+    static final int CLICK = 1;
+    static final int DUPLICATE = 2;
+    static final int VERDICT = 3;
+    static final int HAS_STAMP = 4;
+    static final int HAS_CLICK_FIELDS = 8;
+    static final int NUMBERED_SOURCE = 16;
+    static final int INLINE_SOURCE = 32;
+    static final int RETRACTS = 8;
+    static final int HAS_EVENT_TIME = 16;
+
+    private final ByteWriter bytes;
+    private final SourceDictionary sources = new SourceDictionary();
+    private int[] groupOffsets = new int[4];
+    private int rows;
+    private long lastStampMs;
+
+    RowWriter(int expectedBytes) {
+        bytes = new ByteWriter(expectedBytes);
+    }
+
+    /**
+     * @param click the click that a duplicate repeats
+     * @param segmentsBack how far back a duplicate's previous valid attempt lies
+     */
+    void attempt(AttemptRows row, long stampMs, Decision decision, @Nullable KnownClick click, int segmentsBack) {
+        int sourceStart = row.end() - row.sourceLength();
+        int source = SourceDictionary.ABSENT;
+        int flags = kindOf(decision);
+        if (row.sourceLength() != AttemptRows.NO_SOURCE) {
+            source = sources.numberOf(row.array(), sourceStart, row.end());
+            flags |= source == SourceDictionary.ABSENT ? INLINE_SOURCE : NUMBERED_SOURCE;
+        }
+        boolean differs = click != null && differs(row, click);
+        startRow(differs ? flags | HAS_CLICK_FIELDS : flags, stampMs);
+        bytes.write(row.array(), row.start(), row.idLength());
+        fields(row.advertiserId(), row.adId(), stampMs - row.eventTimeMs(), row.costMicros());
+        if ((flags & NUMBERED_SOURCE) != 0) {
+            bytes.writeUnsigned(source);
+        } else if ((flags & INLINE_SOURCE) != 0) {
+            bytes.writeUnsigned(row.sourceLength());
+            bytes.write(row.array(), sourceStart, row.sourceLength());
+        }
+        if (click != null) {
+            bytes.writeUnsigned(stampMs - click.stampMs());
+            bytes.writeUnsigned(segmentsBack);
+            if (differs) {
+                fields(click.advertiserId(), click.adId(), stampMs - click.eventTimeMs(), click.costMicros());
+            }
+        }
+    }
+
+    void verdict(Verdict verdict, long stampMs) {
+        Long eventTimeMs = verdict.eventTimeMs();
+        int action = verdict.action() == Verdict.Action.RETRACT ? RETRACTS : 0;
+        startRow(VERDICT | action | (eventTimeMs == null ? 0 : HAS_EVENT_TIME), stampMs);
+        text(verdict.verdictId());
+        text(verdict.clickId());
+        text(verdict.reason());
+        text(verdict.author());
+        if (eventTimeMs != null) {
+            bytes.writeSigned(stampMs - eventTimeMs);
+        }
+    }
+
+    int rows() {
+        return rows;
+    }
+
+    int sizeBytes() {
+        return bytes.size();
+    }
+
+    long memoryBytes() {
+        return bytes.array().length + (long) Integer.BYTES * groupOffsets.length;
+    }
+
+    /** A cursor that stands on the row. */
+    RowCursor read(int row) {
+        return new RowCursor(bytes.array(), groupOffsets[row / GROUP_ROWS], bytes.size()).skip(row % GROUP_ROWS + 1);
+    }
+
+    /** The rows so far. Rows are only appended, so another thread may read the view while more are written. */
+    PackedRows view() {
+        return new PackedRows(bytes.array(), bytes.size(), groupOffsets, rows, sources.packed());
+    }
+
+    static int kindOf(Decision decision) {
+        return switch (decision) {
+            case INVALID -> INVALID;
+            case CLICK -> CLICK;
+            case DUPLICATE -> DUPLICATE;
+        };
+    }
+
+    private static boolean differs(AttemptRows row, KnownClick click) {
+        return row.advertiserId() != click.advertiserId()
+                || row.adId() != click.adId()
+                || row.eventTimeMs() != click.eventTimeMs()
+                || row.costMicros() != click.costMicros();
+    }
+
+    private void startRow(int flags, long stampMs) {
+        boolean startsGroup = rows % GROUP_ROWS == 0;
+        if (startsGroup) {
+            int group = rows / GROUP_ROWS;
+            if (group == groupOffsets.length) {
+                groupOffsets = Arrays.copyOf(groupOffsets, 2 * group);
+            }
+            groupOffsets[group] = bytes.size();
+        }
+        if (startsGroup || stampMs != lastStampMs) {
+            bytes.writeByte(flags | HAS_STAMP);
+            bytes.writeUnsigned(stampMs);
+        } else {
+            bytes.writeByte(flags);
+        }
+        lastStampMs = stampMs;
+        rows++;
+    }
+
+    private void fields(long advertiserId, long adId, long ageMs, long costMicros) {
+        bytes.writeUnsigned(advertiserId);
+        bytes.writeUnsigned(adId);
+        bytes.writeSigned(ageMs);
+        bytes.writeUnsigned(costMicros);
+    }
+
+    private void text(@Nullable String text) {
+        byte[] utf8 = text == null ? new byte[0] : text.getBytes(UTF_8);
+        bytes.writeUnsigned(text == null ? 0 : utf8.length + 1);
+        bytes.write(utf8, 0, utf8.length);
+    }
+}

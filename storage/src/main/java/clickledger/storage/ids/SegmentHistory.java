@@ -1,0 +1,139 @@
+package clickledger.storage.ids;
+
+import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.IdHistory;
+import clickledger.core.ids.IdIndex;
+import clickledger.core.ids.SegmentInfo;
+import clickledger.core.ids.StoredAttempt;
+import clickledger.core.model.ClickIds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Searches locators by stamp, without the fingerprint table, and confirms each match in the rows or the archive. */
+final class SegmentHistory implements IdHistory {
+    /** How many matches are read at a time, since one id can fill a segment. */
+    private static final int READ_ROWS = 1024;
+
+    private final IdHash hash;
+    private final ArchivedRows archive;
+    private final List<Segment> rolled;
+    private final SegmentInfo openInfo;
+    private final RowMarks openMarks;
+    private final PackedRows openRows;
+
+    SegmentHistory(IdHash hash, ArchivedRows archive, List<Segment> rolled, SegmentBuffer open) {
+        this.hash = hash;
+        this.archive = archive;
+        this.rolled = rolled;
+        openInfo = open.info();
+        openMarks = open.marks();
+        openRows = open.packedRows();
+    }
+
+    @Override
+    public Map<ClickKey, StoredAttempt> clicks(List<ClickKey> keys) {
+        List<ClickKey> byTime = keys.stream()
+                .sorted(Comparator.comparingLong(ClickKey::eventTimeMs))
+                .toList();
+        Map<ClickKey, StoredAttempt> found = new LinkedHashMap<>();
+        // The keys whose click may be in the segment at hand, with their hashes. Most are found in their first one.
+        Map<ClickKey, Long> sought = new HashMap<>();
+        int next = 0;
+        for (int index = 0; index < segments() && (next < byTime.size() || !sought.isEmpty()); index++) {
+            SegmentInfo info = info(index);
+            while (next < byTime.size()
+                    && byTime.get(next).eventTimeMs() <= info.lastStampMs() + IdIndex.MAX_AHEAD_MS) {
+                ClickKey key = byTime.get(next++);
+                sought.put(key, hashOf(key.clickId()));
+            }
+            sought.keySet().removeIf(key -> key.eventTimeMs() < info.firstStampMs() - IdIndex.MAX_AGE_MS);
+            if (sought.isEmpty()) {
+                continue;
+            }
+            long[] hashes = sought.values().stream()
+                    .mapToLong(Long::longValue)
+                    .sorted()
+                    .distinct()
+                    .toArray();
+            for (StoredAttempt click : read(index, locator(index).matches(hashes, true))) {
+                ClickKey key =
+                        new ClickKey(click.attempt().clickId(), click.attempt().eventTimeMs());
+                if (sought.remove(key) != null) {
+                    found.put(key, click);
+                }
+            }
+        }
+        return found;
+    }
+
+    @Override
+    public List<StoredAttempt> attempts(String clickId, long fromMs, long toMs, int limit) {
+        long[] hashes = {hashOf(clickId)};
+        List<StoredAttempt> found = new ArrayList<>();
+        for (int index = 0; index < segments() && found.size() < limit; index++) {
+            if (info(index).lastStampMs() < fromMs || info(index).firstStampMs() > toMs) {
+                continue;
+            }
+            List<Match> matches = locator(index).matches(hashes, false);
+            for (int from = 0; from < matches.size() && found.size() < limit; from += READ_ROWS) {
+                read(index, matches.subList(from, Math.min(matches.size(), from + READ_ROWS))).stream()
+                        .filter(stored -> stored.attempt().clickId().equals(clickId))
+                        .filter(stored -> stored.stampMs() >= fromMs && stored.stampMs() <= toMs)
+                        .limit((long) limit - found.size())
+                        .forEachOrdered(found::add);
+            }
+        }
+        return found;
+    }
+
+    private List<StoredAttempt> read(int index, List<Match> matches) {
+        List<StoredAttempt> attempts = new ArrayList<>();
+        if (matches.isEmpty()) {
+            return attempts;
+        }
+        SegmentInfo info = info(index);
+        Rows rows = rows(index);
+        if (rows == null) {
+            long[] positions = matches.stream()
+                    .mapToLong(match -> info.firstPosition() + match.row())
+                    .toArray();
+            for (ArchivedRows.Row row : archive.attemptsAt(info.number(), positions)) {
+                Match match = matches.get(attempts.size());
+                attempts.add(new StoredAttempt(row.position(), row.stampMs(), row.attempt(), match.decision()));
+            }
+            return attempts;
+        }
+        byte[][] sources = rows.sources();
+        for (Match match : matches) {
+            RowCursor row = rows.read(match.row());
+            attempts.add(new StoredAttempt(
+                    info.firstPosition() + match.row(), row.stampMs(), row.toAttempt(sources), row.decision()));
+        }
+        return attempts;
+    }
+
+    private long hashOf(String clickId) {
+        return hash.of(ClickIds.pack(clickId), 0);
+    }
+
+    private int segments() {
+        return rolled.size() + (openMarks.count() > 0 ? 1 : 0);
+    }
+
+    private SegmentInfo info(int index) {
+        return index < rolled.size() ? rolled.get(index).info() : openInfo;
+    }
+
+    private Locator locator(int index) {
+        return index < rolled.size() ? rolled.get(index).locator() : openMarks;
+    }
+
+    private @Nullable Rows rows(int index) {
+        return index < rolled.size() ? rolled.get(index).rows() : openRows;
+    }
+}

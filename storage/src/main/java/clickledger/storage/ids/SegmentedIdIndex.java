@@ -1,0 +1,232 @@
+package clickledger.storage.ids;
+
+import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.Decision;
+import clickledger.core.ids.IdCheckpoint;
+import clickledger.core.ids.IdHistory;
+import clickledger.core.ids.IdIndex;
+import clickledger.core.ids.KnownClick;
+import clickledger.core.ids.RawSegment;
+import clickledger.core.io.FileStore;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickIds;
+import clickledger.core.model.Verdict;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The id index: immutable {@link Segments segments}, and one {@link FingerprintTable} that tells which of them to ask.
+ * The table may only say "certainly new"; every other answer comes from comparing the id with a stored row.
+ */
+public final class SegmentedIdIndex implements IdIndex {
+    /** The largest log entry fits on top of this many rows within {@link SegmentBuffer#MAX_ROWS}. */
+    private static final int MAX_SEGMENT_ROWS = 1 << 22;
+
+    private static final int MAX_SEGMENT_BYTES = 48 << 20;
+
+    /** How many rows' cache lines are fetched together. */
+    private static final int PROBE_ROWS = 128;
+
+    /** How an index is set up. Tests vary what users can't. */
+    record Settings(int segmentRows, long memoryBudgetBytes, IdHash hash, int maxPartLines) {}
+
+    private final int segmentRows;
+    private final IdHash hash;
+    private final ArchivedRows archive;
+    private final Segments segments;
+    private final FingerprintTable table;
+    private final long[] hashes = new long[PROBE_ROWS];
+    private final LongList candidates = new LongList();
+
+    /** How many segments back {@link #findInRolled} last found an id. */
+    private int foundSegmentsBack;
+
+    /** Written so that the compiler keeps the reads that fetch cache lines. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
+    SegmentedIdIndex(Settings settings, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
+        this.archive = archive;
+        segmentRows = Math.min(settings.segmentRows(), MAX_SEGMENT_ROWS);
+        hash = settings.hash();
+        long bufferBudgetBytes = settings.memoryBudgetBytes() / 8;
+        segments = new Segments(
+                files, archive, state == null ? IndexState.EMPTY : IndexState.decode(state, files), bufferBudgetBytes);
+        table = new FingerprintTable(
+                segments, files, settings.memoryBudgetBytes() - bufferBudgetBytes, settings.maxPartLines());
+    }
+
+    /**
+     * @param memoryBudgetBytes for each index's table and its written segments; at 4.5 bytes an id in the horizon it
+     *     runs at full speed. The open and unwritten segments, and half a byte an id, are needed whatever the budget
+     */
+    public static Factory factory(long memoryBudgetBytes) {
+        return (spec, files, archive, state) -> new SegmentedIdIndex(
+                new Settings(
+                        spec.segmentRows(),
+                        memoryBudgetBytes,
+                        new IdHash(spec.hashKey()),
+                        FingerprintTable.DEFAULT_MAX_PART_LINES),
+                files,
+                archive,
+                state);
+    }
+
+    @Override
+    public long nextPosition() {
+        return segments.open().nextPosition();
+    }
+
+    @Override
+    public void appendAttempts(byte[] rows, int offset, int end, long stampMs, Judge judge) {
+        AttemptRows ahead = new AttemptRows(rows, offset, end);
+        AttemptRows row = new AttemptRows(rows, offset, end);
+        for (int count = hashAhead(ahead); count > 0; count = hashAhead(ahead)) {
+            touch(count);
+            for (int i = 0; i < count; i++) {
+                row.next();
+                append(row, hashes[i], stampMs, judge);
+            }
+            table.upkeep();
+        }
+    }
+
+    @Override
+    public void appendVerdict(Verdict verdict, long stampMs) {
+        segments.open().appendVerdict(verdict, stampMs);
+    }
+
+    @Override
+    public @Nullable KnownClick find(String clickId, long stampMs) {
+        byte[] id = ClickIds.pack(clickId);
+        long idHash = hash.of(id, 0);
+        SegmentBuffer open = segments.open();
+        KnownClick inOpen = open.clickAt(open.slotOf(idHash, id, 0));
+        return withinHorizon(inOpen != null ? inOpen : findInRolled(idHash, id, 0), stampMs);
+    }
+
+    @Override
+    public int openRows() {
+        return segments.open().rows();
+    }
+
+    @Override
+    public boolean openIsFull() {
+        return openRows() >= segmentRows || segments.open().sizeBytes() >= MAX_SEGMENT_BYTES;
+    }
+
+    @Override
+    public RawSegment roll() {
+        if (openRows() == 0) {
+            throw new IllegalStateException("an empty segment can't be rolled");
+        }
+        return segments.roll();
+    }
+
+    @Override
+    public RawSegment segment(long number) {
+        return segments.get(number);
+    }
+
+    @Override
+    public void expire(long stampMs) {
+        segments.expire(stampMs);
+        table.upkeep();
+    }
+
+    @Override
+    public Callable<IdCheckpoint> checkpoint() {
+        if (openRows() > 0) {
+            throw new IllegalStateException("the open segment must be rolled before a checkpoint");
+        }
+        return segments.state()::write;
+    }
+
+    @Override
+    public void checkpointSaved(IdCheckpoint checkpoint) {
+        segments.saved(IndexState.bordersOf(checkpoint.state()));
+    }
+
+    @Override
+    public IdHistory history() {
+        return new SegmentHistory(hash, archive, segments.rolled(), segments.open());
+    }
+
+    @Override
+    public long memoryBytes() {
+        return table.memoryBytes() + segments.memoryBytes();
+    }
+
+    @Override
+    public void close() {
+        table.close();
+    }
+
+    long tableBytes() {
+        return table.memoryBytes();
+    }
+
+    private int hashAhead(AttemptRows ahead) {
+        int count = 0;
+        while (count < PROBE_ROWS && ahead.next()) {
+            hashes[count++] = hash.of(ahead.array(), ahead.start());
+        }
+        return count;
+    }
+
+    private void touch(int count) {
+        SegmentBuffer open = segments.open();
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += table.touch(hashes[i]) + open.touch(hashes[i]);
+        }
+        touched = sum;
+    }
+
+    private void append(AttemptRows row, long idHash, long stampMs, Judge judge) {
+        SegmentBuffer open = segments.open();
+        int slot = open.slotOf(idHash, row.array(), row.start());
+        KnownClick inOpen = open.clickAt(slot);
+        KnownClick known =
+                withinHorizon(inOpen != null ? inOpen : findInRolled(idHash, row.array(), row.start()), stampMs);
+        Decision decision = judge.decide(row, known);
+        if (decision == Decision.INVALID) {
+            open.appendAttempt(row, idHash, slot, stampMs, decision, null, 0);
+            return;
+        }
+        if ((decision == Decision.DUPLICATE) != (known != null)) {
+            throw new IllegalStateException("an attempt was judged " + decision + " although its click is " + known);
+        }
+        int segmentsBack = known != null && inOpen == null ? foundSegmentsBack : 0;
+        open.appendAttempt(row, idHash, slot, stampMs, decision, known, segmentsBack);
+        if (inOpen == null) {
+            table.add(idHash, segmentsBack);
+        }
+    }
+
+    private @Nullable KnownClick findInRolled(long idHash, byte[] id, int idOffset) {
+        table.search(idHash, candidates);
+        return candidates.size() == 0 ? null : askCandidates(idHash, id, idOffset);
+    }
+
+    /** Asks the newest first, since only the id's latest valid attempt counts. */
+    private @Nullable KnownClick askCandidates(long idHash, byte[] id, int idOffset) {
+        candidates.sort();
+        long asked = -1;
+        for (int i = candidates.size() - 1; i >= 0 && candidates.get(i) >= segments.firstLive(); i--) {
+            if (candidates.get(i) != asked) {
+                asked = candidates.get(i);
+                KnownClick click = segments.get(asked).clickOf(idHash, id, idOffset);
+                if (click != null) {
+                    foundSegmentsBack = (int) (segments.open().number() - asked);
+                    return click;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable KnownClick withinHorizon(@Nullable KnownClick click, long stampMs) {
+        return click != null && stampMs - click.lastAttemptMs() <= HORIZON_MS ? click : null;
+    }
+}

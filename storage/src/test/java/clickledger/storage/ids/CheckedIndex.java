@@ -1,0 +1,189 @@
+package clickledger.storage.ids;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.Decision;
+import clickledger.core.ids.IdCheckpoint;
+import clickledger.core.ids.IdHistory.ClickKey;
+import clickledger.core.ids.IdIndex;
+import clickledger.core.ids.KnownClick;
+import clickledger.core.ids.RawSegment;
+import clickledger.core.ids.SegmentInfo;
+import clickledger.core.ids.StoredAttempt;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.Verdict;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/** Drives an index beside a model made of hash maps, and fails at the first answer that differs. */
+final class CheckedIndex implements AutoCloseable {
+    static final long START_MS = 1_800_000_000_000L;
+
+    final MemoryFileStore files = new MemoryFileStore();
+    final ModelArchive archive = new ModelArchive();
+    final SegmentedIdIndex.Settings settings;
+    SegmentedIdIndex index;
+    long nowMs = START_MS;
+
+    private final Map<String, KnownClick> known = new HashMap<>();
+    private final Map<String, List<StoredAttempt>> stories = new HashMap<>();
+    private final Map<ClickKey, StoredAttempt> clicks = new HashMap<>();
+    private final List<Object> log = new ArrayList<>();
+    private long rolled;
+    private long archived;
+
+    CheckedIndex(SegmentedIdIndex.Settings settings) {
+        this.settings = settings;
+        index = new SegmentedIdIndex(settings, files, archive, null);
+    }
+
+    static SegmentedIdIndex.Settings settings(int segmentRows, long budgetBytes) {
+        return new SegmentedIdIndex.Settings(segmentRows, budgetBytes, new IdHash(7), 128);
+    }
+
+    Attempt attempt(String id) {
+        return new Attempt(id, 17, 4211, nowMs, 250_000, "pub-88");
+    }
+
+    void advance(long ms) {
+        nowMs += ms;
+        index.expire(nowMs);
+    }
+
+    List<Decision> append(List<Attempt> attempts) {
+        assertEquals(log.size(), index.nextPosition());
+        List<Decision> decisions = new ArrayList<>();
+        Iterator<Attempt> expected = attempts.iterator();
+        byte[] rows = AttemptRows.pack(attempts);
+        index.appendAttempts(rows, 0, rows.length, nowMs, (row, click) -> {
+            Attempt attempt = expected.next();
+            assertEquals(attempt, row.toAttempt());
+            assertEquals(expectedClick(attempt.clickId()), click, attempt.clickId());
+            decisions.add(apply(attempt, click));
+            return decisions.getLast();
+        });
+        assertEquals(attempts.size(), decisions.size());
+        if (index.openIsFull()) {
+            roll();
+        }
+        return decisions;
+    }
+
+    void append(Verdict verdict) {
+        log.add(new ModelArchive.VerdictRow(log.size(), nowMs, verdict));
+        index.appendVerdict(verdict, nowMs);
+    }
+
+    void roll() {
+        if (index.openRows() > 0) {
+            assertEquals(rolled++, index.roll().info().number());
+        }
+    }
+
+    /** Archives the rolled segments, and checks that they give back exactly what was stored. */
+    void archive() {
+        for (; archived < rolled; archived++) {
+            RawSegment segment = index.segment(archived);
+            SegmentInfo info = segment.info();
+            assertEquals(log.subList((int) info.firstPosition(), (int) info.endPosition()), archive.add(segment));
+        }
+    }
+
+    IdCheckpoint checkpoint() throws Exception {
+        roll();
+        IdCheckpoint checkpoint = index.checkpoint().call();
+        index.checkpointSaved(checkpoint);
+        return checkpoint;
+    }
+
+    void reopen() throws Exception {
+        reopen(checkpoint());
+    }
+
+    void reopen(IdCheckpoint checkpoint) {
+        index.close();
+        index = new SegmentedIdIndex(settings, files, archive, checkpoint.state());
+    }
+
+    void checkFind(String id) {
+        assertEquals(expectedClick(id), index.find(id, nowMs), id);
+    }
+
+    void checkAllIds() {
+        stories.keySet().forEach(this::checkFind);
+    }
+
+    void checkStory(String id, long fromMs, long toMs, int limit) {
+        long keptFromMs = Math.max(fromMs, nowMs - IdIndex.HISTORY_MS);
+        List<StoredAttempt> expected = stories.getOrDefault(id, List.of()).stream()
+                .filter(stored -> stored.stampMs() >= keptFromMs && stored.stampMs() <= toMs)
+                .limit(limit)
+                .toList();
+        assertEquals(expected, index.history().attempts(id, keptFromMs, toMs, limit), id);
+    }
+
+    /** Looks up each attempt's id and event time, as a void would. */
+    void checkClicks(List<Attempt> attempts) {
+        List<ClickKey> keys = attempts.stream()
+                .filter(attempt -> attempt.eventTimeMs() >= nowMs - 60 * IdIndex.MAX_AGE_MS)
+                .map(attempt -> new ClickKey(attempt.clickId(), attempt.eventTimeMs()))
+                .toList();
+        Map<ClickKey, StoredAttempt> expected = new HashMap<>();
+        keys.stream().filter(clicks::containsKey).forEach(key -> expected.put(key, clicks.get(key)));
+        assertEquals(expected, index.history().clicks(keys));
+    }
+
+    List<String> names(String suffix) {
+        return files.list().stream().filter(name -> name.endsWith(suffix)).toList();
+    }
+
+    @Override
+    public void close() {
+        index.close();
+    }
+
+    private KnownClick expectedClick(String id) {
+        KnownClick click = known.get(id);
+        return click != null && click.lastAttemptMs() + IdIndex.HORIZON_MS >= nowMs ? click : null;
+    }
+
+    private Decision apply(Attempt attempt, KnownClick click) {
+        long ageMs = nowMs - attempt.eventTimeMs();
+        boolean valid = ageMs <= IdIndex.MAX_AGE_MS && ageMs >= -IdIndex.MAX_AHEAD_MS;
+        Decision decision = !valid ? Decision.INVALID : click == null ? Decision.CLICK : Decision.DUPLICATE;
+        StoredAttempt stored = new StoredAttempt(log.size(), nowMs, attempt, decision);
+        log.add(new ArchivedRows.Row(log.size(), nowMs, attempt));
+        stories.computeIfAbsent(attempt.clickId(), id -> new ArrayList<>()).add(stored);
+        if (decision == Decision.CLICK) {
+            clicks.put(new ClickKey(attempt.clickId(), attempt.eventTimeMs()), stored);
+            known.put(
+                    attempt.clickId(),
+                    carried(
+                            attempt.advertiserId(),
+                            attempt.adId(),
+                            attempt.eventTimeMs(),
+                            attempt.costMicros(),
+                            nowMs));
+        } else if (decision == Decision.DUPLICATE) {
+            known.put(
+                    attempt.clickId(),
+                    carried(
+                            click.advertiserId(),
+                            click.adId(),
+                            click.eventTimeMs(),
+                            click.costMicros(),
+                            click.stampMs()));
+        }
+        return decision;
+    }
+
+    private KnownClick carried(long advertiserId, long adId, long eventTimeMs, long costMicros, long stampMs) {
+        return new KnownClick(advertiserId, adId, eventTimeMs, costMicros, stampMs, nowMs);
+    }
+}
