@@ -33,6 +33,7 @@ final class CuckooTable {
     private int size;
 
     /** For the hashes of a range of that depth, and for segments from {@code firstSegment} on. */
+    @SuppressWarnings("MustBeClosedChecker") // free() closes the arena.
     CuckooTable(int depth, int lines, int groupBits, long firstSegment) {
         this.depth = depth;
         this.lines = lines;
@@ -243,7 +244,7 @@ final class CuckooTable {
     }
 
     private long lineOf(int fraction) {
-        return (Integer.toUnsignedLong(fraction) * lines >>> Integer.SIZE) * Line.BYTES;
+        return ((Integer.toUnsignedLong(fraction) * lines) >>> Integer.SIZE) * Line.BYTES;
     }
 
     private static int fingerprint(long hash) {

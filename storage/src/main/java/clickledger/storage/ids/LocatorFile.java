@@ -52,7 +52,7 @@ final class LocatorFile implements Locator {
     }
 
     static FileRef write(FileStore store, long segment, RowMarks marks, long[] moves) {
-        long largest = marks.count() - 1;
+        long largest = marks.count() - 1L;
         for (long move : moves) {
             largest = Math.max(largest, move & ~IdHash.MASK);
         }

@@ -57,6 +57,8 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     /**
+     * Opens indexes that each keep to a memory budget.
+     *
      * @param memoryBudgetBytes for each index's table and its written segments; at 4.5 bytes an id in the horizon it
      *     runs at full speed. The open and unwritten segments, and half a byte an id, are needed whatever the budget
      */

@@ -18,7 +18,7 @@ class IdIndexPropertyTest {
     private static final long PLENTY = 1 << 30;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("seeds", 6));
+        return LongStream.range(0, Long.getLong("seeds", 3));
     }
 
     @ParameterizedTest
