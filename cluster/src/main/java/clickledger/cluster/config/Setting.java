@@ -40,6 +40,9 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Long> MEMORY_HEAP = bytes("memory.heap", "");
     public static final Setting<Long> MEMORY_IDS = bytes("memory.ids", "");
     public static final Setting<Long> DISK_RESERVE = bytes("disk.reserve", "1g");
+    public static final Setting<Integer> RECOUNT_THREADS = number("recount.threads", "", 1, 256);
+    public static final Setting<Long> RECOUNT_MEMORY = bytes("recount.memory", "1g");
+    public static final Setting<Long> RECOUNT_SPILL = bytes("recount.spill", "32g");
 
     /** Fixed when the cluster is created. */
     public static final List<Setting<?>> OF_CLUSTER =
@@ -56,6 +59,9 @@ public record Setting<T>(String name, String fallback, String expected, Function
             HTTP_KEY,
             MEMORY_HEAP,
             MEMORY_IDS,
+            RECOUNT_THREADS,
+            RECOUNT_MEMORY,
+            RECOUNT_SPILL,
             DISK_RESERVE);
 
     /** Who ends the TLS connections of clients. */

@@ -9,6 +9,7 @@ import java.util.List;
  * @param archives one for each click shard, in order
  * @param ledgers one for each ledger shard, in order
  * @param previousHash the hash of the seal before it; 64 zeros for the first
+ * @param hash of its {@link SealDocument}
  */
 public record Seal(
         String clusterId,
@@ -29,9 +30,15 @@ public record Seal(
      * What the recount read of one click shard.
      *
      * @param cutPosition how many attempts and verdicts the shard had stored before the cut
-     * @param filesHash the hash of the list of the files that were read, each with its own hash
+     * @param filesHash the hash of the list of the files that were read, by name, as {@code sha256sum} prints it
+     * @param attempts the segments whose file of attempts, if they have one, is in that list
+     * @param verdicts the same for verdicts
      */
-    public record ArchiveCut(long cutPosition, int files, String filesHash) {}
+    public record ArchiveCut(
+            long cutPosition, int files, String filesHash, List<Segments> attempts, List<Segments> verdicts) {}
+
+    /** A range of segment numbers, both ends included. */
+    public record Segments(long first, long last) {}
 
     /**
      * What one ledger shard fixed when it closed the period.

@@ -1,0 +1,19 @@
+package clickledger.core.control;
+
+import clickledger.core.io.Wire;
+import clickledger.core.replica.ReplicaContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One concern's way to the control shard's log. Everything else it takes from {@link #replica}. */
+public record ControlContext(String concern, ReplicaContext replica) {
+    /** Logs a record, encoded with {@link Wire}, for this concern's {@link Concern#apply}. */
+    public CompletableFuture<Object> propose(Object entry) {
+        return replica.propose(Wire.encode(new ControlReplica.Entry(concern, Wire.encode(entry))));
+    }
+
+    /** A linearizable read, which only the leader answers. */
+    public <T> CompletableFuture<T> read(Supplier<T> answer) {
+        return replica.readBarrier().thenApply(_ -> answer.get());
+    }
+}

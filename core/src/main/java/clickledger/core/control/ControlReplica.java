@@ -1,0 +1,113 @@
+package clickledger.core.control;
+
+import clickledger.core.io.Wire;
+import clickledger.core.periods.ClusterClock;
+import clickledger.core.periods.Periods;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The control shard: several {@link Concern}s that share one log and one checkpoint. */
+public final class ControlReplica implements Replica {
+    record Entry(String concern, byte[] body) {}
+
+    private record Saved(int format, SortedMap<String, byte[]> concerns) {}
+
+    private static final int FORMAT = 1;
+    private static final long CHECKPOINT_DELAY_MS = 10_000;
+
+    private final ReplicaContext context;
+    private final SortedMap<String, Concern> concerns = new TreeMap<>();
+    private long appliedIndex;
+    private boolean checkpointPlanned;
+
+    /** Its reference is the shard's {@link Replica.Factory}. The concerns' names are stored, and never change. */
+    public ControlReplica(ReplicaContext context, @Nullable Checkpoint checkpoint) {
+        this.context = context;
+        Map<String, byte[]> saved = checkpoint == null ? Map.of() : load(checkpoint);
+        ClusterClock clock = add("clock", saved, ClusterClock::new);
+        add("periods", saved, (control, state) -> new Periods(control, state, clock));
+        saved.keySet().forEach(this::concern);
+    }
+
+    @Override
+    public Object apply(long index, byte[] bytes) {
+        Entry entry = Wire.decode(bytes, Entry.class);
+        Object result = concern(entry.concern()).apply(entry.body());
+        appliedIndex = index;
+        planCheckpoint();
+        return result;
+    }
+
+    @Override
+    public void leadershipChanged(boolean leading) {
+        concerns.values().forEach(concern -> concern.leadershipChanged(leading));
+    }
+
+    @Override
+    public CompletableFuture<?> handle(Request<?> request) {
+        for (Concern concern : concerns.values()) {
+            CompletableFuture<?> answer = concern.handle(request);
+            if (answer != null) {
+                return answer;
+            }
+        }
+        return CompletableFuture.failedFuture(new Refusal(
+                Refusal.Code.INVALID,
+                "the control shard doesn't answer " + request.getClass().getSimpleName()));
+    }
+
+    @Override
+    public void close() {}
+
+    private <C extends Concern> C add(String name, Map<String, byte[]> saved, Concern.Factory<C> factory) {
+        C concern = factory.open(new ControlContext(name, context), saved.get(name));
+        concerns.put(name, concern);
+        return concern;
+    }
+
+    private Concern concern(String name) {
+        Concern concern = concerns.get(name);
+        if (concern == null) {
+            throw new IllegalStateException("the control shard holds \"" + name + "\", which needs a newer release");
+        }
+        return concern;
+    }
+
+    private static Map<String, byte[]> load(Checkpoint checkpoint) {
+        Saved saved = Wire.decode(checkpoint.state(), Saved.class);
+        if (saved.format() > FORMAT) {
+            throw new IllegalStateException(
+                    "the control checkpoint has format " + saved.format() + ", which needs a newer release");
+        }
+        return saved.concerns();
+    }
+
+    private void planCheckpoint() {
+        if (!checkpointPlanned) {
+            checkpointPlanned = true;
+            context.loop().schedule(CHECKPOINT_DELAY_MS, this::checkpoint);
+        }
+    }
+
+    private void checkpoint() {
+        SortedMap<String, byte[]> states = new TreeMap<>();
+        concerns.forEach((name, concern) -> states.put(name, concern.state()));
+        long index = appliedIndex;
+        context.save(new Checkpoint(index, Wire.encode(new Saved(FORMAT, states)), List.of()))
+                .whenComplete((_, failure) -> {
+                    checkpointPlanned = false;
+                    if (failure != null || appliedIndex > index) {
+                        planCheckpoint();
+                    }
+                });
+    }
+}

@@ -1,0 +1,119 @@
+package clickledger.recount;
+
+import clickledger.recount.Segment.Kind;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** One click shard's archive. It hands out no file before it has checked its hash, and remembers which it gave. */
+final class ProvenArchive {
+    private static final Map<Kind, String> NO_ROWS = Map.of(Kind.ATTEMPTS, """
+            (SELECT 0::BIGINT AS position, 0::BIGINT AS stamp_ms, '' AS click_id, 0::BIGINT AS advertiser_id,
+                0::BIGINT AS ad_id, 0::BIGINT AS event_time_ms, 0::BIGINT AS cost_micros LIMIT 0)""", Kind.VERDICTS, """
+            (SELECT 0::BIGINT AS position, 0::BIGINT AS stamp_ms, '' AS click_id, '' AS verdict_id, '' AS action,
+                0::BIGINT AS event_time_ms LIMIT 0)""");
+
+    private final Function<String, Path> locate;
+    private final SortedMap<String, String> hashesRead = new TreeMap<>();
+    private final Set<Long> provenWhole = new HashSet<>();
+    private List<Segment> segments = List.of();
+
+    ProvenArchive(Function<String, Path> locate) {
+        this.locate = locate;
+    }
+
+    /** Takes a later state of the manifest. */
+    void update(List<Segment> manifest) {
+        segments = manifest;
+    }
+
+    /** The segments that have a file of this kind and may hold stamps of the range, both ends included. */
+    List<Segment> overlapping(Kind kind, long firstMs, long lastMs) {
+        return segments.stream()
+                .filter(segment -> segment.file(kind) != null && segment.overlaps(firstMs, lastMs))
+                .toList();
+    }
+
+    /** SQL for the rows of one kind in the given segments. */
+    String table(Kind kind, Collection<Segment> of) {
+        List<Path> paths = new ArrayList<>();
+        for (Segment segment : of) {
+            Segment.File file = segment.file(kind);
+            if (file != null) {
+                Path path = locate.apply(file.name());
+                if (!hashesRead.containsKey(file.name())) {
+                    Sha256.check(path, file.sha256());
+                    hashesRead.put(file.name(), file.sha256());
+                }
+                paths.add(path);
+            }
+        }
+        return paths.isEmpty() ? Objects.requireNonNull(NO_ROWS.get(kind)) : Database.parquet(paths);
+    }
+
+    /**
+     * Proves that the segments with stamps in the range follow each other, and that their files hold each of their
+     * positions once. Older segments were proven so for their own period, and their hashes show them unchanged.
+     */
+    void proveWhole(Database database, long firstMs, long lastMs) {
+        Segment previous = null;
+        for (Segment segment : segments) {
+            if (segment.overlaps(firstMs, lastMs) && !provenWhole.contains(segment.number())) {
+                boolean adjacent = previous != null
+                        && (previous.number() + 1 == segment.number() || previous.lastStampMs() >= firstMs);
+                if (segment.number() == 0 || adjacent) {
+                    proveFollows(previous == null ? new Segment(0, 0, 0, 0, 0, null, null) : previous, segment);
+                }
+                provePositions(database, segment);
+                provenWhole.add(segment.number());
+            }
+            previous = segment;
+        }
+    }
+
+    /** The SHA-256 of every file that was handed out, by name. */
+    SortedMap<String, String> hashesRead() {
+        return hashesRead;
+    }
+
+    private static void proveFollows(Segment previous, Segment segment) {
+        if (segment.firstPosition() != previous.endPosition() || segment.firstStampMs() < previous.lastStampMs()) {
+            throw broken(
+                    segment,
+                    "starts at position " + segment.firstPosition() + " and stamp " + segment.firstStampMs()
+                            + ", but the archive before it ends at " + previous.endPosition() + " and "
+                            + previous.lastStampMs());
+        }
+    }
+
+    private void provePositions(Database database, Segment segment) {
+        long rows = segment.endPosition() - segment.firstPosition();
+        database.set("attempts", table(Kind.ATTEMPTS, List.of(segment)));
+        database.set("verdicts", table(Kind.VERDICTS, List.of(segment)));
+        database.set("first", segment.firstPosition());
+        database.set("last", segment.endPosition() - 1);
+        database.query(Database.script("positions"), row -> {
+            if (row.getLong(1) != rows || row.getLong(4) != rows) {
+                throw broken(
+                        segment,
+                        "belongs to a segment of " + rows + " positions, of which its " + row.getLong(1) + " rows hold "
+                                + row.getLong(4));
+            }
+            if (row.getLong(2) != segment.firstStampMs() || row.getLong(3) != segment.lastStampMs()) {
+                throw broken(segment, "has other stamps than the manifest says");
+            }
+        });
+    }
+
+    private static BrokenArchiveException broken(Segment segment, String problem) {
+        return new BrokenArchiveException(segment.files().getFirst().name(), problem);
+    }
+}

@@ -1,0 +1,44 @@
+package clickledger.recount;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
+
+/** A new folder for working files, deleted with all that it holds on closing. */
+public final class Scratch implements AutoCloseable {
+    private final Path folder;
+
+    public Scratch(Path parent) {
+        try {
+            folder = Files.createTempDirectory(Files.createDirectories(parent), "recount-");
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't make a working folder in " + parent, e);
+        }
+    }
+
+    /** Deletes a folder and all that is in it, if it exists. */
+    public static void delete(Path tree) {
+        if (!Files.exists(tree)) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(tree)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't delete " + tree, e);
+        }
+    }
+
+    public Path resolve(String name) {
+        return folder.resolve(name);
+    }
+
+    @Override
+    public void close() {
+        delete(folder);
+    }
+}

@@ -1,0 +1,29 @@
+-- The words of docs/counting.md, for one period and one slice of stamps.
+
+CREATE MACRO day_ms() AS 86400000::BIGINT;
+CREATE MACRO lead_ms() AS 300000::BIGINT;
+CREATE MACRO horizon_ms() AS day_ms() + lead_ms();
+CREATE MACRO reach_ms() AS 60 * day_ms();
+
+CREATE MACRO is_valid(stamp_ms, event_time_ms) AS
+    event_time_ms BETWEEN stamp_ms - day_ms() AND stamp_ms + lead_ms();
+
+CREATE MACRO in_slice(stamp_ms) AS stamp_ms >= ${from_ms} AND stamp_ms < ${to_ms};
+
+-- The later of period(event time) and period(stamp - grace) is this period. No slice reaches past the cut.
+CREATE MACRO is_billed(stamp_ms, event_time_ms) AS
+    in_slice(stamp_ms) AND event_time_ms < ${end_ms}
+    AND (event_time_ms >= ${start_ms} OR stamp_ms >= ${previous_cut_ms});
+
+CREATE MACRO partition_of(advertiser_id) AS advertiser_id % 1000003 * 618041 % 1000003 % 512;
+
+-- The weight of a window in the digest that is compared with the ledger's.
+CREATE MACRO window_mix(advertiser_id, ad_id, event_time_ms) AS
+    (advertiser_id % 2147483647 * 741103597 + ad_id % 2147483647 * 887987685 + event_time_ms // 60000 * 332484803)
+    % 2147483647;
+CREATE MACRO window_weight(mix) AS (xor(mix, mix >> 13) * mix % 2147483647) | 1;
+
+-- What takes "every valid attempt is a click that stays" to the truth: duplicates, voids and reinstatements.
+CREATE TABLE corrections (
+    advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, clicks BIGINT, voided BIGINT, cost_micros BIGINT,
+    conflict BOOLEAN);

@@ -1,0 +1,108 @@
+package clickledger.recount;
+
+import static clickledger.recount.Model.DAY_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PeriodRecountTest {
+    private static final long START_MS = 21_000 * DAY_MS;
+    private static final PeriodBorders BORDERS = new PeriodBorders(START_MS, START_MS + DAY_MS, 0);
+
+    private Path folder;
+
+    @BeforeEach
+    void useAnAwkwardFolder(@TempDir Path temporary) throws IOException {
+        folder = Files.createDirectory(temporary.resolve("it's [a] cost_micros=1 ${x}"));
+    }
+
+    @Test
+    void readsOnlyTheOldDaysThatAVoidPointsTo() {
+        List<Row> log = new ArrayList<>();
+        for (int day = -70; day <= 0; day++) {
+            log.add(click("c" + day, START_MS + day * DAY_MS + 1000));
+        }
+        log.add(new Row.Verdict(START_MS + 2000, "c-40", "v", true, START_MS - 40 * DAY_MS + 1000));
+        try (PeriodRecount recount = recount(TestArchive.write(log, folder, () -> 1))) {
+            assertThat(recount.priorPeriods().voided()).isEqualTo(1);
+            assertThat(recount.priorPeriods().costMicros()).isEqualTo(BigInteger.valueOf(-5));
+            assertThat(recount.filesRead().keySet())
+                    .map(name -> name.replace(".parquet", ""))
+                    .containsExactly(
+                            "attempts-29", "attempts-30", "attempts-31", "attempts-69", "attempts-70", "verdicts-71");
+        }
+    }
+
+    @Test
+    void followsAChainOfDuplicatesBackToItsClick() {
+        List<Row> log =
+                new ArrayList<>(List.of(new Row.Attempt(START_MS - 9 * DAY_MS, "c", 1, 1, START_MS - 9 * DAY_MS, 6)));
+        for (int day = -8; day <= 0; day++) {
+            log.add(click("c", START_MS + day * DAY_MS));
+        }
+        try (PeriodRecount recount = recount(TestArchive.write(log, folder, () -> 1))) {
+            assertThat(recount.counts()).isEqualTo(new Counts(0, 1, 1, 0));
+        }
+    }
+
+    @Test
+    void namesAChangedFile() throws IOException {
+        List<Segment> manifest = threeClicks();
+        byte[] bytes = Files.readAllBytes(folder.resolve("attempts-1.parquet"));
+        bytes[20] ^= 1;
+        Files.write(folder.resolve("attempts-1.parquet"), bytes);
+        assertBroken(manifest, "attempts-1.parquet has changed");
+    }
+
+    @Test
+    void namesAMissingFile() throws IOException {
+        List<Segment> manifest = threeClicks();
+        Files.delete(folder.resolve("attempts-2.parquet"));
+        assertBroken(manifest, "attempts-2.parquet is missing");
+    }
+
+    @Test
+    void noticesASegmentThatTheManifestLeavesOut() {
+        List<Segment> manifest = threeClicks();
+        manifest.remove(1);
+        assertBroken(manifest, "attempts-2.parquet starts at position 2");
+    }
+
+    @Test
+    void noticesAFileThatHoldsOtherPositions() {
+        List<Segment> manifest = threeClicks();
+        manifest.set(
+                1, new Segment(1, 1, 2, START_MS, START_MS, manifest.getFirst().attempts(), null));
+        assertBroken(manifest, "attempts-0.parquet belongs to a segment of 1 positions, of which its 1 rows hold 0");
+    }
+
+    private List<Segment> threeClicks() {
+        return TestArchive.write(
+                List.of(click("a", START_MS), click("b", START_MS), click("c", START_MS)), folder, () -> 1);
+    }
+
+    private void assertBroken(List<Segment> manifest, String message) {
+        assertThatThrownBy(() -> recount(manifest))
+                .isInstanceOf(BrokenArchiveException.class)
+                .hasMessageStartingWith(message);
+    }
+
+    private PeriodRecount recount(List<Segment> manifest) {
+        PeriodRecount recount = new PeriodRecount(BORDERS, folder::resolve, TestArchive.LIMITS, folder);
+        recount.advance(manifest, Long.MAX_VALUE);
+        return recount;
+    }
+
+    private static Row click(String clickId, long stampMs) {
+        return new Row.Attempt(stampMs, clickId, 1, 1, stampMs, 5);
+    }
+}

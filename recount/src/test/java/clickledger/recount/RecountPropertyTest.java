@@ -1,0 +1,161 @@
+package clickledger.recount;
+
+import static clickledger.recount.Model.DAY_MS;
+import static clickledger.recount.Model.HORIZON_MS;
+import static clickledger.recount.Model.LEAD_MS;
+import static clickledger.recount.Model.REACH_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.recount.Model.Sums;
+import clickledger.recount.PeriodRecount.Ad;
+import clickledger.recount.PeriodRecount.Window;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares the SQL with the model, on logs whose gaps lie on the borders of the rules and a millisecond beside. */
+class RecountPropertyTest {
+    private static final ZoneId NEW_YORK = ZoneId.of("America/New_York");
+    private static final List<LocalDate> PERIODS =
+            List.of(LocalDate.parse("2027-11-07"), LocalDate.parse("2027-03-14"), LocalDate.parse("2027-11-08"));
+    private static final long[] GRACES_MS = {22_500_000, 0, 60_000, 30 * 3_600_000};
+    private static final long[] GAPS_MS = {
+        0,
+        0,
+        1000,
+        3_600_000,
+        DAY_MS / 2,
+        DAY_MS,
+        DAY_MS,
+        HORIZON_MS,
+        HORIZON_MS,
+        3 * DAY_MS,
+        REACH_MS - DAY_MS,
+        REACH_MS
+    };
+    private static final long[] AGES_MS = {0, 0, 0, 1000, 3_600_000, DAY_MS / 2, DAY_MS, -LEAD_MS};
+    private static final long[] ADVERTISERS = {1, 2, Long.MAX_VALUE};
+
+    @TempDir
+    Path folder;
+
+    private Random random;
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("recount.seeds", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void agreesWithTheModel(int seed) {
+        random = new Random(seed * 7919L);
+        LocalDate period = PERIODS.get(seed % PERIODS.size());
+        PeriodBorders borders =
+                new PeriodBorders(startMs(period), startMs(period.plusDays(1)), GRACES_MS[seed % GRACES_MS.length]);
+        // With many ids every border is met. With few, a file is read only if the right row asks for it.
+        boolean many = seed % 2 == 0 || seed % 7 == 0;
+        List<Row> log = new ArrayList<>();
+        for (int id = 0; id < (many ? 3000 : 8); id++) {
+            log.addAll(story("c" + id, borders));
+        }
+        log.sort(Comparator.comparingLong(Row::stampMs));
+        List<Segment> manifest = TestArchive.write(log, folder, () -> 1 + random.nextInt(many ? 1500 : 1));
+        Model model = new Model(log, NEW_YORK, borders.graceMs());
+
+        Limits limits = new Limits(1, 256 << 20, 256 << 20, many ? 60_000 : 1000);
+        try (PeriodRecount recount = new PeriodRecount(borders, folder::resolve, limits, folder)) {
+            if (random.nextBoolean()) {
+                recount.advance(manifest, anchor(borders));
+            }
+            recount.advance(manifest, Long.MAX_VALUE);
+            assertThat(recount.counts()).isEqualTo(model.counts(period));
+            assertBills(recount, model.windows(period), borders);
+        }
+    }
+
+    private static void assertBills(PeriodRecount recount, Map<Window, Sums> expected, PeriodBorders borders) {
+        Map<Ad, Totals> ads = new HashMap<>();
+        recount.ads(IntStream.range(0, 512).boxed().toList(), ads::put);
+        Map<Window, Totals> windows = new HashMap<>();
+        if (!ads.isEmpty()) {
+            recount.windows(ads.keySet(), windows::put);
+        }
+        windows.values().removeIf(Totals.ZERO::equals);
+        Map<Window, Sums> actual = new HashMap<>();
+        windows.forEach((window, totals) -> actual.put(
+                window,
+                new Sums(totals.clicks(), totals.voided(), totals.costMicros().longValueExact())));
+        assertThat(actual).isEqualTo(expected);
+
+        Totals all = windows.values().stream().reduce(Totals.ZERO, Totals::plus);
+        assertThat(ads.values().stream().reduce(Totals.ZERO, Totals::plus)).isEqualTo(all);
+        assertThat(recount.partitions().values().stream().reduce(Totals.ZERO, Totals::plus))
+                .isEqualTo(all);
+        windows.keySet().removeIf(window -> window.startMs() >= borders.startMs());
+        assertThat(recount.priorPeriods()).isEqualTo(windows.values().stream().reduce(Totals.ZERO, Totals::plus));
+    }
+
+    /** The rows of one id, moved in time so that a late one of them lies on a border of the period. */
+    private List<Row> story(String clickId, PeriodBorders borders) {
+        long[] stampsMs = new long[1 + random.nextInt(8)];
+        for (int i = 1; i < stampsMs.length; i++) {
+            long sinceMs = stampsMs[random.nextInt(3) == 0 ? random.nextInt(i) : i - 1];
+            stampsMs[i] = Math.max(stampsMs[i - 1], sinceMs + near(GAPS_MS));
+        }
+        long shiftMs = anchor(borders) - stampsMs[Math.max(0, stampsMs.length - 1 - random.nextInt(2))];
+        List<Row> rows = new ArrayList<>();
+        List<Long> eventTimesMs = new ArrayList<>();
+        for (long relativeMs : stampsMs) {
+            long stampMs = relativeMs + shiftMs;
+            Long knownMs = eventTimesMs.isEmpty() ? null : eventTimesMs.get(random.nextInt(eventTimesMs.size()));
+            if (random.nextInt(rows.isEmpty() ? 4 : 2) == 0) {
+                Long eventTimeMs = random.nextInt(3) == 0 ? null : knownMs;
+                rows.add(
+                        new Row.Verdict(stampMs, clickId, "v" + random.nextInt(2), random.nextInt(3) > 0, eventTimeMs));
+            } else {
+                long eventTimeMs = knownMs != null && random.nextInt(4) == 0 ? knownMs : stampMs - near(AGES_MS);
+                eventTimesMs.add(eventTimeMs);
+                rows.add(new Row.Attempt(
+                        stampMs,
+                        clickId,
+                        random.nextInt(4) == 0 ? ADVERTISERS[random.nextInt(ADVERTISERS.length)] : 1,
+                        random.nextInt(8) == 0 ? Long.MAX_VALUE : 1,
+                        eventTimeMs,
+                        random.nextInt(8) == 0 ? 1_000_000_000_000L : 250_000));
+            }
+        }
+        return rows;
+    }
+
+    private long anchor(PeriodBorders borders) {
+        return near(new long[] {
+            borders.startMs() - DAY_MS,
+            borders.firstStampMs(),
+            borders.startMs(),
+            borders.previousCutMs(),
+            random.nextLong(borders.startMs(), borders.cutMs()),
+            random.nextLong(borders.startMs(), borders.cutMs()),
+            borders.endMs() - DAY_MS,
+            borders.endMs(),
+            borders.cutMs()
+        });
+    }
+
+    private long near(long[] choices) {
+        return choices[random.nextInt(choices.length)] + (random.nextBoolean() ? 0 : random.nextInt(3) - 1);
+    }
+
+    private static long startMs(LocalDate period) {
+        return period.atStartOfDay(NEW_YORK).toInstant().toEpochMilli();
+    }
+}

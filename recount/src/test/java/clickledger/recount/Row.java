@@ -1,0 +1,13 @@
+package clickledger.recount;
+
+/** One row of a shard's log. Its position is its place in the list that holds it. */
+sealed interface Row {
+    long stampMs();
+
+    String clickId();
+
+    record Attempt(long stampMs, String clickId, long advertiserId, long adId, long eventTimeMs, long costMicros)
+            implements Row {}
+
+    record Verdict(long stampMs, String clickId, String verdictId, boolean isVoid, Long eventTimeMs) implements Row {}
+}

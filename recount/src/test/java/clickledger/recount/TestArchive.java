@@ -1,0 +1,69 @@
+package clickledger.recount;
+
+import static java.util.stream.Collectors.joining;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
+
+/** Writes a log as Parquet files with the archive's columns. */
+final class TestArchive {
+    static final Limits LIMITS = new Limits(1, 256 << 20, 256 << 20);
+
+    private TestArchive() {}
+
+    static List<Segment> write(List<Row> log, Path folder, IntSupplier segmentRows) {
+        List<Segment> segments = new ArrayList<>();
+        try (Database database = new Database(LIMITS, folder.resolve("spill"))) {
+            for (int first = 0, end; first < log.size(); first = end) {
+                end = Math.min(log.size(), first + segmentRows.getAsInt());
+                List<String> attempts = new ArrayList<>();
+                List<String> verdicts = new ArrayList<>();
+                for (int position = first; position < end; position++) {
+                    Row row = log.get(position);
+                    (row instanceof Row.Attempt ? attempts : verdicts).add(values(position, row));
+                }
+                int number = segments.size();
+                segments.add(new Segment(
+                        number,
+                        first,
+                        end,
+                        log.get(first).stampMs(),
+                        log.get(end - 1).stampMs(),
+                        file(
+                                database,
+                                folder.resolve("attempts-" + number + ".parquet"),
+                                "advertiser_id, ad_id, event_time_ms, cost_micros",
+                                attempts),
+                        file(
+                                database,
+                                folder.resolve("verdicts-" + number + ".parquet"),
+                                "verdict_id, action, event_time_ms",
+                                verdicts)));
+            }
+        }
+        return segments;
+    }
+
+    private static String values(long position, Row row) {
+        String rest = switch (row) {
+            case Row.Attempt a ->
+                "%d::BIGINT, %d::BIGINT, %d::BIGINT, %d::BIGINT"
+                        .formatted(a.advertiserId(), a.adId(), a.eventTimeMs(), a.costMicros());
+            case Row.Verdict v ->
+                "'%s', '%s', %d::BIGINT".formatted(v.verdictId(), v.isVoid() ? "void" : "retract", v.eventTimeMs());
+        };
+        return "(%d::BIGINT, %d::BIGINT, '%s', %s)".formatted(position, row.stampMs(), row.clickId(), rest);
+    }
+
+    private static Segment.File file(Database database, Path path, String columns, List<String> rows) {
+        if (rows.isEmpty()) {
+            return null;
+        }
+        database.set("path", Database.literal(path));
+        database.execute("COPY (FROM (VALUES %s) t (position, stamp_ms, click_id, %s)) TO ${path} (FORMAT parquet)"
+                .formatted(rows.stream().collect(joining(", ")), columns));
+        return new Segment.File(path.getFileName().toString(), Sha256.of(path));
+    }
+}

@@ -1,0 +1,17 @@
+package clickledger.server.recount;
+
+import clickledger.core.archive.Manifest;
+import clickledger.core.archive.ReadManifest;
+import clickledger.core.replica.ShardId;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/** The archives of the click replicas on this node. Safe for any thread. */
+public interface LocalArchives {
+    CompletableFuture<Manifest> manifest(ShardId shard, ReadManifest page);
+
+    Path file(ShardId shard, String name);
+
+    /** Has the file checked, and repaired from another replica. */
+    void reportDamage(ShardId shard, String name);
+}

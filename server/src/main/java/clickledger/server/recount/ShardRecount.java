@@ -1,0 +1,142 @@
+package clickledger.server.recount;
+
+import clickledger.core.archive.ArchiveFile;
+import clickledger.core.archive.ArchivedSegment;
+import clickledger.core.archive.Manifest;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.Sealing.Ad;
+import clickledger.core.ledger.Sealing.AdSum;
+import clickledger.core.ledger.Sealing.PartitionSum;
+import clickledger.core.ledger.Sealing.WindowSum;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.periods.Recounting.Ads;
+import clickledger.core.periods.Recounting.Result;
+import clickledger.core.periods.Recounting.Windows;
+import clickledger.core.periods.Seal;
+import clickledger.recount.Checksums;
+import clickledger.recount.Counts;
+import clickledger.recount.Limits;
+import clickledger.recount.PeriodBorders;
+import clickledger.recount.PeriodRecount;
+import clickledger.recount.Segment;
+import clickledger.recount.Sha256;
+import clickledger.recount.Totals;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's recount of one period, in the cluster's terms. The recount module knows none of them. */
+final class ShardRecount implements AutoCloseable {
+    private static final long MINUTE_MS = 60_000;
+
+    private final int period;
+    private final PeriodRecount recount;
+    private List<Segment> segments = List.of();
+
+    ShardRecount(BillingCalendar calendar, int period, Function<String, Path> locate, Limits limits, Path scratch) {
+        this.period = period;
+        PeriodBorders borders =
+                new PeriodBorders(calendar.startMs(period), calendar.startMs(period + 1), calendar.graceMs());
+        this.recount = new PeriodRecount(borders, locate, limits, scratch);
+    }
+
+    int period() {
+        return period;
+    }
+
+    /** Counts as far as this replica holds the archive without a gap. */
+    ShardRecount advance(Manifest manifest) {
+        long throughMs = manifest.segments().stream()
+                .filter(segment -> manifest.missing().contains(segment.number()))
+                .mapToLong(ArchivedSegment::firstStampMs)
+                .min()
+                .orElse(manifest.archivedThroughMs());
+        if (throughMs > recount.throughMs()) {
+            segments = manifest.segments().stream().map(ShardRecount::segment).toList();
+            recount.advance(segments, throughMs);
+        }
+        return this;
+    }
+
+    Result result() {
+        List<PartitionSum> partitions = new ArrayList<>();
+        recount.partitions()
+                .forEach((partition, sum) -> partitions.add(new PartitionSum(partition, amounts(sum), sum.digest())));
+        Counts counts = recount.counts();
+        return new Result(
+                partitions,
+                amounts(recount.priorPeriods()),
+                counts.invalid(),
+                counts.duplicates(),
+                counts.conflicts(),
+                counts.unmatchedVerdicts(),
+                new Seal.ArchiveCut(
+                        segments.isEmpty() ? 0 : segments.getLast().endPosition(),
+                        recount.filesRead().size(),
+                        Sha256.of(Checksums.format(recount.filesRead())),
+                        segmentsRead(Segment.Kind.ATTEMPTS),
+                        segmentsRead(Segment.Kind.VERDICTS)));
+    }
+
+    Ads ads(List<Integer> partitions) {
+        List<AdSum> sums = new ArrayList<>();
+        recount.ads(
+                partitions, (ad, sum) -> sums.add(new AdSum(ad.advertiserId(), ad.adId(), amounts(sum), sum.digest())));
+        return new Ads(sums);
+    }
+
+    Windows windows(List<Ad> ads) {
+        List<WindowSum> sums = new ArrayList<>();
+        recount.windows(
+                ads.stream()
+                        .map(ad -> new PeriodRecount.Ad(ad.advertiserId(), ad.adId()))
+                        .toList(),
+                (window, sum) -> sums.add(new WindowSum(
+                        window.advertiserId(), window.adId(), (int) (window.startMs() / MINUTE_MS), amounts(sum))));
+        return new Windows(sums);
+    }
+
+    @Override
+    public void close() {
+        recount.close();
+    }
+
+    /** A segment without a file of the kind doesn't end a range. */
+    private List<Seal.Segments> segmentsRead(Segment.Kind kind) {
+        List<Seal.Segments> ranges = new ArrayList<>();
+        boolean open = false;
+        for (Segment segment : segments) {
+            Segment.File file = segment.file(kind);
+            if (file != null) {
+                boolean read = recount.filesRead().containsKey(file.name());
+                if (read) {
+                    long first = open ? ranges.removeLast().first() : segment.number();
+                    ranges.add(new Seal.Segments(first, segment.number()));
+                }
+                open = read;
+            }
+        }
+        return ranges;
+    }
+
+    private static Segment segment(ArchivedSegment listed) {
+        return new Segment(
+                listed.number(),
+                listed.firstPosition(),
+                listed.endPosition(),
+                listed.firstStampMs(),
+                listed.lastStampMs(),
+                file(listed.attempts()),
+                file(listed.verdicts()));
+    }
+
+    private static Segment.@Nullable File file(@Nullable ArchiveFile listed) {
+        return listed == null ? null : new Segment.File(listed.ref().name(), listed.sha256());
+    }
+
+    private static Amounts amounts(Totals totals) {
+        return new Amounts(totals.clicks(), totals.voided(), totals.costMicros());
+    }
+}
