@@ -1,0 +1,88 @@
+package clickledger.core.ledger.publish;
+
+import clickledger.core.ledger.Adjustment;
+import clickledger.core.ledger.Publish;
+import clickledger.core.ledger.Reason;
+import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.RunStore;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Makes one draft into entries, chain links and a run. It is a pure function, and runs off the loop. */
+public final class Publisher {
+    private final Draft draft;
+    private final Map<Integer, Chain> chains;
+    private final RunStore.Packer packer;
+    private final Int2ObjectSortedMap<Chain.Extension> extensions = new Int2ObjectAVLTreeMap<>();
+    private long revisingEntries;
+
+    /**
+     * A finished publish.
+     *
+     * @param chains the chain of each open period that has entries, by period
+     * @param revisingEntries how many of its entries have another reason than {@code on_time}
+     */
+    public record Result(Run run, Map<Integer, Chain> chains, long revisingEntries) {}
+
+    private Publisher(Draft draft, Map<Integer, Chain> chains, RunStore store) {
+        this.draft = draft;
+        this.chains = new TreeMap<>(chains);
+        packer = store.pack();
+    }
+
+    public static Result publish(Draft draft, Map<Integer, Chain> chains, RunStore store) {
+        Publisher publisher = new Publisher(draft, chains, store);
+        new Coalescer(new SortedDeltas(draft.deltas(), draft.period()), publisher::add).run();
+        draft.adjustments().stream()
+                .map(publisher::entryOf)
+                .sorted(Row::compareKey)
+                .forEach(publisher::add);
+        return publisher.finish();
+    }
+
+    private Row entryOf(Adjustment adjustment) {
+        Row entry = new Row();
+        entry.setWindow(adjustment.advertiserId(), adjustment.adId(), adjustment.minute());
+        entry.setAmounts(adjustment.delta());
+        entry.period = draft.period();
+        entry.reason = Reason.RECOUNT.code();
+        return entry;
+    }
+
+    private void add(Row entry) {
+        entry.publish = draft.number();
+        entry.entries = 1;
+        packer.add(entry);
+        Chain.Extension extension = extensions.get(entry.period);
+        if (extension == null) {
+            extension = chains.getOrDefault(entry.period, Chain.empty(entry.period))
+                    .extend(draft.number(), draft.watermarkMs(), draft.recordedAtMs());
+            extensions.put(entry.period, extension);
+        }
+        extension.add(entry);
+        revisingEntries += entry.reason == Reason.ON_TIME.code() ? 0 : 1;
+    }
+
+    private Result finish() {
+        List<Publish.Link> links = new ArrayList<>();
+        for (Chain.Extension extension : extensions.values()) {
+            Chain chain = extension.finish();
+            chains.put(chain.period(), chain);
+            links.add(new Publish.Link(chain.period(), extension.entries(), chain.head()));
+        }
+        Publish publish = new Publish(
+                draft.number(),
+                draft.watermarkMs(),
+                draft.recordedAtMs(),
+                draft.sources(),
+                links,
+                draft.round(),
+                draft.adjustments());
+        return new Result(packer.finish(publish), chains, revisingEntries);
+    }
+}

@@ -1,0 +1,93 @@
+package clickledger.core.ledger.read;
+
+import clickledger.core.ledger.EntryReads.Entries;
+import clickledger.core.ledger.EntryReads.Feed;
+import clickledger.core.ledger.EntryReads.ReadEntries;
+import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.Page;
+import clickledger.core.ledger.Publish;
+import clickledger.core.ledger.read.Revisions.Place;
+import clickledger.core.ledger.store.RowCursor;
+import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.RunSummary;
+import clickledger.core.ledger.store.Selection;
+import clickledger.core.replica.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An advertiser's entries, the feed of all entries, and the publish behind an entry. */
+public final class EntryQueries {
+    private static final Cursors ENTRY_CURSORS = new Cursors("entries", 3);
+    private static final Cursors FEED_CURSORS = new Cursors("feed entries", 6);
+
+    private EntryQueries() {}
+
+    public static Entries entries(View view, ReadEntries request) {
+        long[] cursor = ENTRY_CURSORS.decode(request.page());
+        int limit = request.page().limit();
+        Integer period = request.billingPeriod();
+        Selection selection = Selection.of(request.advertiserId(), request.adId(), request.range(), view.lastPublish());
+        Place after = new Place(request.advertiserId(), cursor[0], (int) cursor[1], cursor[2]);
+        RowCursor candidates = view.entries(run -> selection.mayBeIn(run) && (period == null || run.mayBill(period)));
+        List<LedgerEntry> found = new Revisions(
+                        view, view.entries(selection::mayBeIn), row -> period == null || row.period == period, after)
+                .collect(candidates, selection::find, limit + 1);
+        if (found.size() <= limit) {
+            return new Entries(view.watermarkMs(), found, null);
+        }
+        found.removeLast();
+        Place last = Place.of(found.getLast());
+        return new Entries(
+                view.watermarkMs(), found, ENTRY_CURSORS.encode(last.adId(), last.minute(), last.revision()));
+    }
+
+    /**
+     * The feed goes through slices of publishes, each in key order. A slice ends where a run ended when it was begun,
+     * and the cursor keeps those bounds, so it means the same after any merge and on any replica.
+     */
+    public static Feed feed(View view, Page page) {
+        long[] cursor = FEED_CURSORS.decode(page);
+        long done = cursor[0];
+        long sliceEnd = cursor[1];
+        if (sliceEnd < done || sliceEnd > view.lastPublish()) {
+            throw FEED_CURSORS.invalid();
+        }
+        Place after = new Place(cursor[2], cursor[3], (int) cursor[4], cursor[5]);
+        List<LedgerEntry> found = new ArrayList<>();
+        while (found.size() < page.limit() && done < view.lastPublish()) {
+            sliceEnd =
+                    sliceEnd > done ? sliceEnd : view.runOf(done + 1).summary().lastPublish();
+            found.addAll(slice(view, done, sliceEnd, after, page.limit() - found.size()));
+            if (found.size() < page.limit()) {
+                done = sliceEnd;
+                after = Place.START;
+            } else {
+                after = Place.of(found.getLast());
+            }
+        }
+        String next = FEED_CURSORS.encode(
+                done, sliceEnd, after.advertiserId(), after.adId(), after.minute(), after.revision());
+        return new Feed(view.watermarkMs(), found, next, done == view.lastPublish());
+    }
+
+    private static List<LedgerEntry> slice(View view, long done, long sliceEnd, Place after, int limit) {
+        List<RunSummary> holders = view.runs(run -> holds(run, done, sliceEnd)).stream()
+                .map(Run::summary)
+                .toList();
+        RowCursor history = view.entries(run -> run.firstPublish() <= sliceEnd
+                && holders.stream().anyMatch(holder -> run.overlaps(holder.firstMinute(), holder.lastMinute())));
+        return new Revisions(view, history, row -> row.publish > done && row.publish <= sliceEnd, after)
+                .collect(view.entries(holders::contains), _ -> true, limit);
+    }
+
+    private static boolean holds(RunSummary run, long done, long sliceEnd) {
+        return run.lastPublish() > done && run.firstPublish() <= sliceEnd;
+    }
+
+    public static Publish publish(View view, long number) {
+        if (number < 1 || number > view.lastPublish()) {
+            throw new Refusal(Refusal.Code.NOT_FOUND, "the ledger shard has no publish " + number);
+        }
+        return view.runOf(number).publish(number);
+    }
+}

@@ -1,0 +1,106 @@
+package clickledger.core.ledger.read;
+
+import clickledger.core.ledger.InvoiceReads.Invoice;
+import clickledger.core.ledger.InvoiceReads.InvoiceWithLines;
+import clickledger.core.ledger.InvoiceReads.Invoices;
+import clickledger.core.ledger.InvoiceReads.Line;
+import clickledger.core.ledger.InvoiceReads.Lines;
+import clickledger.core.ledger.InvoiceReads.ListInvoices;
+import clickledger.core.ledger.InvoiceReads.ReadInvoice;
+import clickledger.core.ledger.Page;
+import clickledger.core.ledger.store.Statement;
+import clickledger.core.ledger.store.Statement.Account;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Refusal;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Reads invoices from a period's statement.
+ *
+ * @param currencyDigits the decimal places of the currency's minor unit
+ */
+public record InvoiceQueries(Statement statement, int currencyDigits) {
+    private static final int MICRO_DIGITS = 6;
+    private static final Cursors INVOICE_CURSORS = new Cursors("invoices", 1);
+    private static final Cursors LINE_CURSORS = new Cursors("lines", 3);
+
+    public InvoiceWithLines invoice(ReadInvoice request) {
+        long advertiserId = request.advertiserId();
+        Iterator<Account> accounts = statement.accounts(advertiserId);
+        Account account = accounts.hasNext() ? accounts.next() : null;
+        if (account == null || account.advertiserId() != advertiserId || account.invoice() == 0) {
+            throw new Refusal(
+                    Refusal.Code.NOT_FOUND,
+                    "advertiser " + advertiserId + " has no invoice for " + BillingCalendar.name(request.period()));
+        }
+        Lines lines = lines(advertiserId, advertiserId, request.page());
+        return new InvoiceWithLines(
+                invoiceOf(account, request.period(), request.firstNumber()), lines.lines(), lines.nextCursor());
+    }
+
+    public Invoices invoices(ListInvoices request) {
+        List<Invoice> invoices = new ArrayList<>();
+        Iterator<Account> accounts = statement.accounts(INVOICE_CURSORS.decode(request.page())[0]);
+        while (accounts.hasNext()) {
+            Account account = accounts.next();
+            if (account.invoice() == 0) {
+                continue;
+            }
+            if (invoices.size() == request.page().limit()) {
+                return new Invoices(invoices, INVOICE_CURSORS.encode(account.advertiserId()));
+            }
+            invoices.add(invoiceOf(account, request.period(), request.firstNumber()));
+        }
+        return new Invoices(invoices, null);
+    }
+
+    public Lines allLines(Page page) {
+        return lines(0, Long.MAX_VALUE, page);
+    }
+
+    private Lines lines(long firstAdvertiserId, long lastAdvertiserId, Page page) {
+        long[] cursor = LINE_CURSORS.decode(page);
+        if (page.cursor() != null && (cursor[0] < firstAdvertiserId || cursor[0] > lastAdvertiserId)) {
+            throw LINE_CURSORS.invalid();
+        }
+        List<Line> lines = new ArrayList<>();
+        Iterator<Line> stored = statement.lines(Math.max(firstAdvertiserId, cursor[0]), cursor[1], (int) cursor[2]);
+        while (stored.hasNext()) {
+            Line line = stored.next();
+            if (line.advertiserId() > lastAdvertiserId) {
+                break;
+            }
+            if (lines.size() == page.limit()) {
+                return new Lines(lines, LINE_CURSORS.encode(line.advertiserId(), line.adId(), line.servicePeriod()));
+            }
+            lines.add(line);
+        }
+        return new Lines(lines, null);
+    }
+
+    /** Earlier invoices asked for exactly the rounded prior total, so rounding never piles up. */
+    private Invoice invoiceOf(Account account, int period, long firstNumber) {
+        BigInteger costMicros = account.total().costMicros();
+        BigInteger due = minorUnits(account.priorMicros().add(costMicros)).subtract(minorUnits(account.priorMicros()));
+        BigInteger dueMicros = due.multiply(BigInteger.TEN.pow(MICRO_DIGITS - currencyDigits));
+        return new Invoice(
+                firstNumber + account.invoice() - 1,
+                account.advertiserId(),
+                period,
+                account.total(),
+                due,
+                dueMicros.subtract(costMicros),
+                account.priorMicros());
+    }
+
+    private BigInteger minorUnits(BigInteger micros) {
+        return new BigDecimal(micros, MICRO_DIGITS)
+                .setScale(currencyDigits, RoundingMode.HALF_EVEN)
+                .unscaledValue();
+    }
+}

@@ -1,0 +1,68 @@
+package clickledger.core.ledger.read;
+
+import clickledger.core.ledger.store.MergedCursor;
+import clickledger.core.ledger.store.RowCursor;
+import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.RunSummary;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a ledger shard has published, at one moment. It is immutable, so reads run on any thread.
+ *
+ * @param runs in order; together they hold every publish once
+ */
+public record View(List<Run> runs, long watermarkMs) {
+    /** The figures after a publish. Publish 0 is the empty ledger. */
+    public record Moment(long publish, long watermarkMs) {}
+
+    public long lastPublish() {
+        return runs.isEmpty() ? 0 : runs.getLast().summary().lastPublish();
+    }
+
+    public Run runOf(long publish) {
+        int low = 0;
+        int high = runs.size() - 1;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (runs.get(middle).summary().lastPublish() < publish) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return runs.get(low);
+    }
+
+    public List<Run> runs(Predicate<RunSummary> wanted) {
+        return runs.stream().filter(run -> wanted.test(run.summary())).toList();
+    }
+
+    public RowCursor entries(Predicate<RunSummary> wanted) {
+        return MergedCursor.over(runs(wanted));
+    }
+
+    /** The present, or the last moment at which the watermark was at most {@code asOfMs}. */
+    public Moment moment(@Nullable Long asOfMs) {
+        if (asOfMs == null || asOfMs >= watermarkMs) {
+            return new Moment(lastPublish(), watermarkMs);
+        }
+        List<Run> earlier = runs(run -> run.firstWatermarkMs() <= asOfMs);
+        if (earlier.isEmpty()) {
+            return new Moment(0, asOfMs);
+        }
+        Run run = earlier.getLast();
+        long low = run.summary().firstPublish();
+        long high = run.summary().lastPublish();
+        while (low < high) {
+            long middle = (low + high + 1) >>> 1;
+            if (run.watermarkMs(middle) <= asOfMs) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return new Moment(low, run.watermarkMs(low));
+    }
+}

@@ -1,0 +1,118 @@
+package clickledger.core.ledger.shard;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Wire;
+import clickledger.core.ledger.publish.Chain;
+import clickledger.core.ledger.publish.Draft;
+import clickledger.core.ledger.publish.Publisher;
+import clickledger.core.ledger.store.RunStore;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ReplicaContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Carries out, in log order and off the loop, what {@link Positions} has decided: it makes drafts into runs and chain
+ * links, closes periods, and saves checkpoints. It may trail the log by a moment, so reads wait until it is
+ * {@link #settled}.
+ */
+final class Books {
+    private static final int MAX_UNFINISHED_STEPS = 4;
+
+    private final ReplicaContext context;
+    private final RunStore store;
+    private final PublishPace pace;
+    private final Shelf shelf;
+    private final Statements statements;
+    private final Steps publishing;
+    private final Steps saving;
+    private Map<Integer, Chain> chains = new TreeMap<>();
+
+    Books(ReplicaContext context, RunStore store, LedgerLimits limits, PublishPace pace, LedgerCheckpoint state) {
+        this.context = context;
+        this.store = store;
+        this.pace = pace;
+        publishing = new Steps(context.loop());
+        saving = new Steps(context.loop());
+        deleteOrphans(context, state);
+        shelf = new Shelf(
+                context,
+                store,
+                limits,
+                state.runs(),
+                Positions.lowestThroughMs(state.positions().sources()));
+        statements = new Statements(context, store, shelf);
+        state.chains().forEach(chain -> chains.put(chain.period(), chain));
+        state.statements().forEach(statements::restore);
+        shelf.startMerges();
+    }
+
+    private static void deleteOrphans(ReplicaContext context, LedgerCheckpoint state) {
+        Set<String> named =
+                new HashSet<>(state.files().stream().map(FileRef::name).toList());
+        context.files().list().stream().filter(name -> !named.contains(name)).forEach(context.files()::delete);
+    }
+
+    void publish(Draft draft) {
+        publishing.add(() -> {
+            Map<Integer, Chain> before = chains;
+            return context.loop()
+                    .background(() -> Publisher.publish(draft, before, store))
+                    .thenAccept(result -> {
+                        chains = result.chains();
+                        shelf.add(result.run(), draft.watermarkMs());
+                        pace.observe(result.run().summary().entries(), result.revisingEntries());
+                    });
+        });
+    }
+
+    void moveWatermark(long watermarkMs) {
+        publishing.run(() -> shelf.show(watermarkMs));
+    }
+
+    void close(int period) {
+        publishing.run(() -> {
+            statements.close(chains.getOrDefault(period, Chain.empty(period)));
+            chains.remove(period);
+        });
+    }
+
+    /** Saves the state after the log entry at {@code index}, once all earlier work is done. */
+    void checkpoint(long index, Positions.Saved positions) {
+        publishing.run(() -> {
+            List<Chain> chainsThen = List.copyOf(chains.values());
+            saving.add(() -> shelf.flush(positions.publishes()).thenCompose(runs -> {
+                LedgerCheckpoint state = new LedgerCheckpoint(
+                        LedgerCheckpoint.VERSION,
+                        positions,
+                        chainsThen,
+                        runs,
+                        statements.save(positions.closedThrough()));
+                return context.save(new Checkpoint(index, Wire.encode(state), state.files()))
+                        .thenCompose(_ -> shelf.sweep(state.files()));
+            }));
+        });
+    }
+
+    /** Completes once the shelf and the statements know of all that has been applied so far. */
+    CompletableFuture<?> settled() {
+        return publishing.settled();
+    }
+
+    /** Whether the leader should hold batches back, so that unfinished work stays bounded. */
+    boolean lags() {
+        return publishing.unfinished() >= MAX_UNFINISHED_STEPS || saving.unfinished() >= MAX_UNFINISHED_STEPS;
+    }
+
+    Shelf shelf() {
+        return shelf;
+    }
+
+    Statements statements() {
+        return statements;
+    }
+}

@@ -1,0 +1,26 @@
+package clickledger.core.ledger.shard;
+
+/**
+ * When a ledger replica publishes early, writes a run file with a checkpoint, and stops merging. Replicas with equal
+ * limits write equal files.
+ *
+ * @param pendingBytes of deltas, at which the leader publishes whatever the interval
+ * @param checkpointBytes of deltas since the last checkpoint
+ * @param checkpointPublishes since the last checkpoint; so many runs at most are in memory
+ * @param checkpointCommands log entries since the last checkpoint, which ticks alone reach in some minutes
+ * @param runEntries the most that a merge may give a run
+ * @param runPublishes likewise
+ */
+public record LedgerLimits(
+        long pendingBytes,
+        long checkpointBytes,
+        int checkpointPublishes,
+        int checkpointCommands,
+        long runEntries,
+        long runPublishes) {
+
+    public static final LedgerLimits DEFAULT = new LedgerLimits(24 << 20, 12 << 20, 16, 1000, 100_000_000, 100_000);
+
+    /** For tests and simulations: a few batches reach every limit. */
+    public static final LedgerLimits TINY = new LedgerLimits(4096, 2048, 2, 16, 20_000, 200);
+}

@@ -1,0 +1,160 @@
+package clickledger.core.ledger.shard;
+
+import clickledger.core.io.FileStore;
+import clickledger.core.io.Wire;
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.shard.LedgerCommand.Close;
+import clickledger.core.ledger.shard.LedgerCommand.Correct;
+import clickledger.core.ledger.shard.LedgerCommand.Gather;
+import clickledger.core.ledger.store.RunStore;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a ledger shard. Applying an entry only decides, in {@link Positions}; {@link Books} does the work that
+ * follows. The leader's {@link Intake} fills the log, and two desks answer reads and the steps of sealing.
+ */
+public final class LedgerReplica implements Replica {
+    private final ReplicaContext context;
+    private final LedgerLimits limits;
+    private final Positions positions;
+    private final PublishPace pace;
+    private final Books books;
+    private final ReadDesk reads;
+    private final SealDesk sealing;
+    private @Nullable Intake intake;
+
+    private Positions.Saved checkpointed;
+    private int commandsSinceCheckpoint;
+
+    private LedgerReplica(ReplicaContext context, RunStore store, LedgerLimits limits, LedgerCheckpoint state) {
+        this.context = context;
+        this.limits = limits;
+        checkpointed = state.positions();
+        positions = new Positions(context.spec(), checkpointed);
+        pace = new PublishPace(context.spec(), limits, context.loop().elapsedMs());
+        books = new Books(context, store, limits, pace, state);
+        reads = new ReadDesk(context, positions, books);
+        sealing = new SealDesk(context, positions, books);
+    }
+
+    public static Factory factory(Function<FileStore, RunStore> stores) {
+        return factory(stores, LedgerLimits.DEFAULT);
+    }
+
+    public static Factory factory(Function<FileStore, RunStore> stores, LedgerLimits limits) {
+        return (context, checkpoint) -> new LedgerReplica(
+                context, stores.apply(context.files()), limits, LedgerCheckpoint.of(context.spec(), checkpoint));
+    }
+
+    @Override
+    public Object apply(long index, byte[] entry) {
+        commandsSinceCheckpoint++;
+        switch (Wire.decode(entry, LedgerCommand.class)) {
+            case Gather gather -> {
+                gather.batches().forEach(sourced -> positions.apply(sourced.source(), sourced.batch()));
+                if (gather.publish()) {
+                    publish();
+                    checkpointIfDue(index);
+                }
+            }
+            case Correct correct -> {
+                if (positions.standsAt(correct.period(), correct.basedOn())
+                        && !correct.adjustments().isEmpty()) {
+                    publish();
+                    books.publish(positions.adjust(correct.period(), correct.round(), correct.adjustments()));
+                    checkpointIfDue(index);
+                }
+            }
+            case Close close -> {
+                if (positions.standsAt(close.period(), close.adjustments())
+                        && close.period() == positions.closedThrough() + 1) {
+                    positions.closeNext();
+                    books.close(close.period());
+                }
+            }
+        }
+        return Done.DONE;
+    }
+
+    private void publish() {
+        positions
+                .publish()
+                .ifPresentOrElse(
+                        draft -> {
+                            books.publish(draft);
+                            pace.published(context.loop().elapsedMs());
+                        },
+                        () -> books.moveWatermark(positions.watermarkMs()));
+    }
+
+    /** The choice depends on the log alone, so that all replicas write the same files. */
+    private void checkpointIfDue(long index) {
+        if (positions.appliedBytes() - checkpointed.appliedBytes() >= limits.checkpointBytes()
+                || positions.publishes() - checkpointed.publishes() >= limits.checkpointPublishes()
+                || commandsSinceCheckpoint >= limits.checkpointCommands()) {
+            checkpointed = positions.save();
+            commandsSinceCheckpoint = 0;
+            books.checkpoint(index, checkpointed);
+        }
+    }
+
+    @Override
+    public void leadershipChanged(boolean leading) {
+        stopLeading();
+        if (leading) {
+            intake = new Intake(context, positions, pace, books::lags);
+        }
+    }
+
+    @Override
+    public CompletableFuture<?> handle(Request<?> request) {
+        try {
+            return switch (request) {
+                case DeliverBatches deliver -> leadersIntake().deliver(deliver);
+                case Sealing.SumPartitions sum -> sealing.sumPartitions(sum);
+                case Sealing.SumAds sum -> sealing.sumAds(sum);
+                case Sealing.SumWindows sum -> sealing.sumWindows(sum);
+                case Sealing.ExportEntries export -> sealing.exportEntries(export);
+                case Sealing.ExportChain export -> sealing.exportChain(export);
+                case Sealing.Adjust adjust -> {
+                    leadersIntake();
+                    yield sealing.adjust(adjust);
+                }
+                case Sealing.ClosePeriod close -> {
+                    leadersIntake();
+                    yield sealing.close(close);
+                }
+                default -> reads.handle(request);
+            };
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    private Intake leadersIntake() {
+        if (intake == null) {
+            throw new Refusal(Refusal.Code.NOT_LEADER, "node " + context.node() + " does not lead " + context.shard());
+        }
+        return intake;
+    }
+
+    private void stopLeading() {
+        if (intake != null) {
+            intake.stop();
+            intake = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        stopLeading();
+    }
+}

@@ -1,0 +1,167 @@
+package clickledger.core.ledger.shard;
+
+import clickledger.core.ledger.Adjustment;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.Publish.SourceRange;
+import clickledger.core.ledger.SourcePosition;
+import clickledger.core.ledger.publish.Draft;
+import clickledger.core.model.ClusterSpec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The part of a ledger shard's state that applying an entry decides at once: how far each source has got, the pending
+ * deltas, the watermark, and which periods are open. Deltas stay packed until they are published, so this costs nothing
+ * per row.
+ */
+final class Positions {
+    private final ClusterSpec spec;
+    private final List<SourcePosition> sources;
+    private final SortedMap<Integer, Long> adjustments;
+    private List<SourcePosition> published;
+    private List<byte[]> pending = new ArrayList<>();
+    private long pendingBytes;
+    private long appliedBytes;
+    private long watermarkMs;
+    private long publishes;
+    private int closedThrough;
+
+    /** The state when nothing is pending. {@code adjustments} has the count of each period that has any. */
+    record Saved(
+            List<SourcePosition> sources,
+            long appliedBytes,
+            long publishes,
+            int closedThrough,
+            SortedMap<Integer, Long> adjustments) {
+
+        static Saved initial(ClusterSpec spec) {
+            SourcePosition start = new SourcePosition(0, spec.createdAtMs(), 0);
+            return new Saved(
+                    Collections.nCopies(spec.clickShards(), start), 0, 0, spec.firstPeriod() - 1, new TreeMap<>());
+        }
+    }
+
+    Positions(ClusterSpec spec, Saved saved) {
+        this.spec = spec;
+        sources = new ArrayList<>(saved.sources());
+        published = List.copyOf(sources);
+        adjustments = new TreeMap<>(saved.adjustments());
+        appliedBytes = saved.appliedBytes();
+        publishes = saved.publishes();
+        closedThrough = saved.closedThrough();
+        watermarkMs = lowestThroughMs(sources);
+    }
+
+    Saved save() {
+        if (!sources.equals(published)) {
+            throw new IllegalStateException("a checkpoint must follow a publish");
+        }
+        return new Saved(published, appliedBytes, publishes, closedThrough, new TreeMap<>(adjustments));
+    }
+
+    /** Takes the batch if it is the source's next. That is all that makes delivery exactly once. */
+    void apply(int source, DeltaBatch batch) {
+        SourcePosition position = sources.get(source);
+        if (batch.number() != position.batch() + 1) {
+            return;
+        }
+        sources.set(source, after(position, batch));
+        if (batch.rows().length > 0) {
+            pending.add(batch.rows());
+            pendingBytes += batch.rows().length;
+            appliedBytes += batch.rows().length;
+        }
+    }
+
+    static SourcePosition after(SourcePosition position, DeltaBatch batch) {
+        return new SourcePosition(
+                batch.number(), Math.max(position.throughMs(), batch.throughMs()), batch.endPosition());
+    }
+
+    /** Moves the watermark, and hands over the pending deltas if there are any. */
+    Optional<Draft> publish() {
+        watermarkMs = lowestThroughMs(sources);
+        List<SourceRange> ranges = new ArrayList<>();
+        for (int source = 0; source < sources.size(); source++) {
+            SourcePosition from = published.get(source);
+            SourcePosition to = sources.get(source);
+            ranges.add(new SourceRange(from.endPosition(), to.endPosition(), from.throughMs(), to.throughMs()));
+        }
+        published = List.copyOf(sources);
+        if (pending.isEmpty()) {
+            return Optional.empty();
+        }
+        Draft draft =
+                new Draft(++publishes, watermarkMs, recordedAtMs(), ranges, closedThrough + 1, pending, 0, List.of());
+        pending = new ArrayList<>();
+        pendingBytes = 0;
+        return Optional.of(draft);
+    }
+
+    Draft adjust(int period, int round, List<Adjustment> added) {
+        adjustments.merge(period, (long) added.size(), Long::sum);
+        return new Draft(++publishes, watermarkMs, recordedAtMs(), List.of(), period, List.of(), round, added);
+    }
+
+    /** Whether the period is open, drained, and has had exactly so many adjustments. */
+    boolean standsAt(int period, long adjustmentCount) {
+        return period > closedThrough && isDrained(period) && adjustments(period) == adjustmentCount;
+    }
+
+    void closeNext() {
+        closedThrough++;
+    }
+
+    boolean isDrained(int period) {
+        return watermarkMs >= spec.calendar().cutMs(period);
+    }
+
+    long adjustments(int period) {
+        return adjustments.getOrDefault(period, 0L);
+    }
+
+    List<SourcePosition> sources() {
+        return List.copyOf(sources);
+    }
+
+    long lastBatch(int source) {
+        return sources.get(source).batch();
+    }
+
+    boolean hasUnpublishedBatches() {
+        return !sources.equals(published);
+    }
+
+    long pendingBytes() {
+        return pendingBytes;
+    }
+
+    long appliedBytes() {
+        return appliedBytes;
+    }
+
+    long watermarkMs() {
+        return watermarkMs;
+    }
+
+    long publishes() {
+        return publishes;
+    }
+
+    int closedThrough() {
+        return closedThrough;
+    }
+
+    static long lowestThroughMs(List<SourcePosition> positions) {
+        return positions.stream().mapToLong(SourcePosition::throughMs).min().orElseThrow();
+    }
+
+    /** The newest stamp of any source. No source goes back, so neither does this. */
+    private long recordedAtMs() {
+        return sources.stream().mapToLong(SourcePosition::throughMs).max().orElseThrow();
+    }
+}

@@ -1,0 +1,93 @@
+package clickledger.core.ledger.shard;
+
+import clickledger.core.ledger.CountReads;
+import clickledger.core.ledger.EntryReads;
+import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.read.CountsQuery;
+import clickledger.core.ledger.read.EntryQueries;
+import clickledger.core.ledger.read.InvoiceQueries;
+import clickledger.core.ledger.read.TopAdsQuery;
+import clickledger.core.ledger.read.View;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Answers users' reads: after a read barrier, from an immutable view, off the loop. */
+final class ReadDesk {
+    private final ReplicaContext context;
+    private final Positions positions;
+    private final Books books;
+
+    ReadDesk(ReplicaContext context, Positions positions, Books books) {
+        this.context = context;
+        this.positions = positions;
+        this.books = books;
+    }
+
+    CompletableFuture<?> handle(Request<?> request) {
+        return switch (request) {
+            case CountReads.ReadCounts read ->
+                query(view -> CountsQuery.read(view, context.spec().calendar(), read));
+            case CountReads.ReadTopAds read -> query(view -> TopAdsQuery.read(view, read));
+            case CountReads.ReadStatus _ -> current().thenApply(_ -> status());
+            case EntryReads.ReadEntries read -> query(view -> EntryQueries.entries(view, read));
+            case EntryReads.ReadFeed read -> query(view -> EntryQueries.feed(view, read.page()));
+            case EntryReads.ReadPublish read -> query(view -> EntryQueries.publish(view, read.number()));
+            case InvoiceReads.ReadInvoice read -> invoices(read.period(), invoices -> invoices.invoice(read));
+            case InvoiceReads.ListInvoices read -> invoices(read.period(), invoices -> invoices.invoices(read));
+            case InvoiceReads.ListLines read -> invoices(read.period(), invoices -> invoices.allLines(read.page()));
+            default ->
+                throw new Refusal(
+                        Refusal.Code.INVALID,
+                        "a ledger shard does not answer " + request.getClass().getSimpleName());
+        };
+    }
+
+    private CompletableFuture<?> current() {
+        return context.readBarrier().thenCompose(_ -> books.settled());
+    }
+
+    private <T> CompletableFuture<T> query(Function<View, T> read) {
+        return current().thenCompose(_ -> books.shelf().read(context.loop()::query, read));
+    }
+
+    private <T> CompletableFuture<T> invoices(int period, Function<InvoiceQueries, T> read) {
+        int digits = context.spec().currencyDigits();
+        return context.readBarrier()
+                .thenCompose(_ -> {
+                    requireClosed(context, positions, period);
+                    return books.settled();
+                })
+                .thenCompose(_ -> books.statements().of(period))
+                .thenCompose(written ->
+                        context.loop().query(() -> read.apply(new InvoiceQueries(written.statement(), digits))));
+    }
+
+    static void requireClosed(ReplicaContext context, Positions positions, int period) {
+        if (period < context.spec().firstPeriod()) {
+            throw new Refusal(
+                    Refusal.Code.NOT_FOUND, BillingCalendar.name(period) + " is before the cluster's first period");
+        }
+        if (period > positions.closedThrough()) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT, context.shard() + " has not closed " + BillingCalendar.name(period));
+        }
+    }
+
+    private CountReads.Status status() {
+        View view = books.shelf().view();
+        return new CountReads.Status(
+                view.watermarkMs(),
+                positions.sources(),
+                positions.closedThrough(),
+                view.lastPublish(),
+                view.runs().stream().mapToLong(run -> run.summary().entries()).sum(),
+                positions.pendingBytes(),
+                positions.appliedBytes(),
+                view.runs().size(),
+                view.runs().stream().mapToLong(run -> run.file().sizeBytes()).sum());
+    }
+}

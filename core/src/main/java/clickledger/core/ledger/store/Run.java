@@ -1,0 +1,30 @@
+package clickledger.core.ledger.store;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.ledger.Publish;
+import java.util.function.Consumer;
+
+/** The entries of consecutive publishes, sorted and immutable. Safe for any thread. */
+public interface Run {
+    /** The part of the key that a sum keeps apart. */
+    enum Grouping {
+        BY_MINUTE,
+        BY_AD
+    }
+
+    RunSummary summary();
+
+    /** Names the run's bytes, whether they are in memory or on disk. */
+    FileRef file();
+
+    RowCursor entries();
+
+    /** Gives rows that add up to the selected entries. They may be roll-ups, right only in the grouping's key. */
+    void sum(Selection selection, Grouping grouping, Consumer<Row> into);
+
+    Publish publish(long number);
+
+    long watermarkMs(long publish);
+
+    long recordedAtMs(long publish);
+}

@@ -1,0 +1,30 @@
+package clickledger.core.ledger.store;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.ledger.Publish;
+import java.util.List;
+
+/**
+ * Makes and opens a ledger replica's runs and statements. A file's name and bytes depend only on the entries that it
+ * holds, so any replica's copy can replace a damaged one. Safe for any thread; opening reads nothing.
+ */
+public interface RunStore {
+    /** Takes one publish's entries in key order. */
+    interface Packer {
+        void add(Row entry);
+
+        Run finish(Publish publish);
+    }
+
+    /** Starts a run that lives in memory. */
+    Packer pack();
+
+    /** Writes consecutive runs as one durable file, with every entry unchanged. */
+    Run merge(List<Run> runs);
+
+    Run openRun(FileRef file, RunSummary summary);
+
+    Statement.Writer writeStatement(int period);
+
+    Statement openStatement(FileRef file);
+}

@@ -1,0 +1,71 @@
+package clickledger.core.ledger.store;
+
+import clickledger.core.ledger.TimeRange;
+import org.jspecify.annotations.Nullable;
+
+/** Some of one advertiser's entries: those from {@code fromMinute} to before {@code endMinute}, up to a publish. */
+public record Selection(long advertiserId, long adId, int fromMinute, int endMinute, long throughPublish) {
+    /** No ad has this id. */
+    public static final long ALL_ADS = 0;
+
+    private static final int LAST_MINUTE = Integer.MAX_VALUE / 2;
+
+    public static Selection of(long advertiserId, @Nullable Long adId, TimeRange range, long throughPublish) {
+        return new Selection(
+                advertiserId,
+                adId == null ? ALL_ADS : adId,
+                firstMinuteFrom(range.fromMs()),
+                firstMinuteFrom(range.toMs()),
+                throughPublish);
+    }
+
+    private static int firstMinuteFrom(long timeMs) {
+        return Math.clamp(Math.ceilDiv(timeMs, Row.MINUTE_MS), 0, LAST_MINUTE);
+    }
+
+    public Selection from(int minute) {
+        return new Selection(advertiserId, adId, Math.max(fromMinute, minute), endMinute, throughPublish);
+    }
+
+    public int firstHour() {
+        return Row.hourOf(fromMinute);
+    }
+
+    public int lastHour() {
+        return Row.hourOf(endMinute - 1);
+    }
+
+    public boolean hasMinute(int minute) {
+        return minute >= fromMinute && minute < endMinute;
+    }
+
+    public boolean hasWholeHour(int hour) {
+        return hasMinute(hour * Row.HOUR_MINUTES) && hasMinute((hour + 1) * Row.HOUR_MINUTES - 1);
+    }
+
+    public boolean hasAd(long otherAdId) {
+        return adId == ALL_ADS || adId == otherAdId;
+    }
+
+    public boolean mayBeIn(RunSummary run) {
+        return run.firstPublish() <= throughPublish && run.overlaps(fromMinute, endMinute - 1);
+    }
+
+    /** Moves the cursor to the first selected window at or after its place, if there is one. */
+    public boolean find(RowCursor cursor) {
+        boolean more = cursor.seek(advertiserId, firstHour(), adId, 0);
+        while (more) {
+            Row row = cursor.row();
+            if (row.advertiserId != advertiserId || row.hour > lastHour()) {
+                return false;
+            } else if (!hasAd(row.adId)) {
+                more = cursor.seek(advertiserId, row.adId < adId ? row.hour : row.hour + 1, adId, 0);
+            } else if (!hasMinute(row.minute)) {
+                more = cursor.next();
+            } else {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,122 @@
+package clickledger.storage.runs;
+
+import clickledger.core.io.CheckedFile;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Wire;
+import clickledger.core.ledger.Publish;
+import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.RowCursor;
+import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.RunSummary;
+import clickledger.core.ledger.store.Selection;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/** A run as one file: a table of entries, three tables of {@link RollUps}, and the publishes. */
+final class PackedRun implements Run {
+    /** A publish's slot: its watermark, when it was recorded, and the position and length of its whole record. */
+    static final int PUBLISH_BYTES = 28;
+
+    private static final int RECORDED_AT = 8;
+    private static final int RECORD_POSITION = 16;
+    private static final int RECORD_LENGTH = 24;
+
+    private static final int PUBLISHES = 0;
+    private static final int ENTRIES = 1;
+    private static final int ADVERTISER_MINUTES = 2;
+    private static final int AD_MINUTES = 3;
+    private static final int AD_HOURS = 4;
+
+    private final SectionedFile file;
+    private final RunSummary summary;
+
+    PackedRun(CheckedFile file, RunSummary summary) {
+        this.file = new SectionedFile(file);
+        this.summary = summary;
+    }
+
+    @Override
+    public RunSummary summary() {
+        return summary;
+    }
+
+    @Override
+    public FileRef file() {
+        return file.file().ref();
+    }
+
+    @Override
+    public RowCursor entries() {
+        return file.table(ENTRIES);
+    }
+
+    @Override
+    public void sum(Selection selection, Grouping grouping, Consumer<Row> into) {
+        boolean byAd = grouping == Grouping.BY_AD;
+        boolean allAds = selection.adId() == Selection.ALL_ADS;
+        boolean wholeRun = summary.lastPublish() <= selection.throughPublish();
+        RowCursor rollUp = file.table(byAd ? AD_HOURS : allAds ? ADVERTISER_MINUTES : AD_MINUTES);
+        RowCursor entries = entries();
+        int hour = Math.max(selection.firstHour(), Row.hourOf(summary.firstMinute()));
+        int lastHour = Math.min(selection.lastHour(), Row.hourOf(summary.lastMinute()));
+        while (hour <= lastHour) {
+            boolean mayRollUp = wholeRun && (!byAd || selection.hasWholeHour(hour));
+            if (mayRollUp && sumHour(rollUp, selection, hour, into)) {
+                hour++;
+                continue;
+            }
+            sumHour(entries, selection, hour, into);
+            if (!entries.seek(selection.advertiserId(), hour, selection.adId(), 0)
+                    || entries.row().advertiserId != selection.advertiserId()) {
+                return;
+            }
+            hour = Math.max(hour + 1, entries.row().hour);
+        }
+    }
+
+    /** Gives the selected rows of one hour, and says whether the table has that hour at all. */
+    private static boolean sumHour(RowCursor table, Selection selection, int hour, Consumer<Row> into) {
+        boolean found = false;
+        for (boolean more = table.seek(selection.advertiserId(), hour, selection.adId(), 0);
+                more;
+                more = table.next()) {
+            Row row = table.row();
+            if (row.advertiserId != selection.advertiserId() || row.hour != hour || !selection.hasAd(row.adId)) {
+                break;
+            }
+            found = true;
+            if (selection.hasMinute(row.minute) && row.publish <= selection.throughPublish()) {
+                into.accept(row);
+            }
+        }
+        return found;
+    }
+
+    @Override
+    public Publish publish(long number) {
+        return Wire.decode(encodedPublish(number), Publish.class);
+    }
+
+    byte[] encodedPublish(long number) {
+        int slot = slotOf(number);
+        return file.file().read(slots().getLong(slot + RECORD_POSITION), slots().getInt(slot + RECORD_LENGTH));
+    }
+
+    @Override
+    public long watermarkMs(long publish) {
+        return slots().getLong(slotOf(publish));
+    }
+
+    @Override
+    public long recordedAtMs(long publish) {
+        return slots().getLong(slotOf(publish) + RECORDED_AT);
+    }
+
+    private ByteBuffer slots() {
+        return ByteBuffer.wrap(file.section(PUBLISHES));
+    }
+
+    private int slotOf(long publish) {
+        return Math.toIntExact(publish - summary.firstPublish()) * PUBLISH_BYTES;
+    }
+}

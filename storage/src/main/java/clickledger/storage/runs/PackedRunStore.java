@@ -1,0 +1,84 @@
+package clickledger.storage.runs;
+
+import clickledger.core.io.CheckedFile;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.io.Wire;
+import clickledger.core.ledger.Publish;
+import clickledger.core.ledger.store.MergedCursor;
+import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.RowCursor;
+import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.RunStore;
+import clickledger.core.ledger.store.RunSummary;
+import clickledger.core.ledger.store.Statement;
+import clickledger.core.model.BillingCalendar;
+import java.util.List;
+
+/** Keeps a ledger replica's runs and statements as packed files. {@code docs/internals/ledger.md} has the format. */
+public final class PackedRunStore implements RunStore {
+    private final FileStore files;
+
+    public PackedRunStore(FileStore files) {
+        this.files = files;
+    }
+
+    @Override
+    public Packer pack() {
+        RunWriter writer = new RunWriter(new MemoryFileStore(), "unwritten.run");
+        return new Packer() {
+            @Override
+            public void add(Row entry) {
+                writer.add(entry);
+            }
+
+            @Override
+            public Run finish(Publish publish) {
+                try (writer) {
+                    writer.addPublish(publish.watermarkMs(), publish.recordedAtMs(), Wire.encode(publish));
+                    return writer.finish(publish.number());
+                }
+            }
+        };
+    }
+
+    @Override
+    public Run merge(List<Run> runs) {
+        long firstPublish = runs.getFirst().summary().firstPublish();
+        long lastPublish = runs.getLast().summary().lastPublish();
+        long entries = runs.stream().mapToLong(run -> run.summary().entries()).sum();
+        try (RunWriter writer = new RunWriter(files, "publishes-" + firstPublish + "-" + lastPublish + ".run")) {
+            for (RowCursor merged = MergedCursor.over(runs); merged.next(); ) {
+                writer.add(merged.row());
+            }
+            runs.forEach(run -> copyPublishes((PackedRun) run, writer));
+            Run result = writer.finish(firstPublish);
+            if (result.summary().entries() != entries || result.summary().lastPublish() != lastPublish) {
+                throw new IllegalStateException("merging " + entries + " entries gave " + result.summary());
+            }
+            return result;
+        }
+    }
+
+    private static void copyPublishes(PackedRun run, RunWriter writer) {
+        for (long number = run.summary().firstPublish(); number <= run.summary().lastPublish(); number++) {
+            writer.addPublish(run.watermarkMs(number), run.recordedAtMs(number), run.encodedPublish(number));
+        }
+    }
+
+    @Override
+    public Run openRun(FileRef file, RunSummary summary) {
+        return new PackedRun(new CheckedFile(files, file), summary);
+    }
+
+    @Override
+    public Statement.Writer writeStatement(int period) {
+        return new PackedStatement.FileWriter(files, BillingCalendar.name(period) + ".statement");
+    }
+
+    @Override
+    public Statement openStatement(FileRef file) {
+        return new PackedStatement(new CheckedFile(files, file));
+    }
+}

@@ -1,0 +1,130 @@
+package clickledger.storage.runs;
+
+import clickledger.core.io.CheckedFile;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.InvoiceReads.Line;
+import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.RowCursor;
+import clickledger.core.ledger.store.Statement;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.function.Supplier;
+
+/**
+ * A statement as one file of three tables, in the row format of runs. A line has its service period in the place of the
+ * minute. An account is one row in each of the other two: its total, with its invoice's place as the publish, and the
+ * sum of its earlier invoices.
+ */
+final class PackedStatement implements Statement {
+    private static final int LINES = 0;
+    private static final int TOTALS = 1;
+    private static final int PRIOR_TOTALS = 2;
+
+    private final SectionedFile file;
+
+    PackedStatement(CheckedFile file) {
+        this.file = new SectionedFile(file);
+    }
+
+    @Override
+    public FileRef file() {
+        return file.file().ref();
+    }
+
+    @Override
+    public Iterator<Account> accounts(long advertiserId) {
+        RowCursor totals = file.table(TOTALS);
+        RowCursor priorTotals = file.table(PRIOR_TOTALS);
+        return iterate(totals, totals.seek(advertiserId, 0, 0, 0), () -> {
+            Row total = totals.row();
+            priorTotals.seek(total.advertiserId, 0, 0, 0);
+            return new Account(
+                    total.advertiserId,
+                    total.publish,
+                    total.amounts(),
+                    priorTotals.row().costMicros());
+        });
+    }
+
+    @Override
+    public Iterator<Line> lines(long advertiserId, long adId, int servicePeriod) {
+        RowCursor lines = file.table(LINES);
+        return iterate(lines, lines.seek(advertiserId, 0, adId, servicePeriod), () -> {
+            Row line = lines.row();
+            return new Line(line.advertiserId, line.adId, line.minute, line.amounts());
+        });
+    }
+
+    private static <T> Iterator<T> iterate(RowCursor cursor, boolean onRow, Supplier<T> present) {
+        return new Iterator<>() {
+            private boolean more = onRow;
+
+            @Override
+            public boolean hasNext() {
+                return more;
+            }
+
+            @Override
+            public T next() {
+                if (!more) {
+                    throw new NoSuchElementException();
+                }
+                T value = present.get();
+                more = cursor.next();
+                return value;
+            }
+        };
+    }
+
+    /** Writes the three tables side by side. */
+    static final class FileWriter implements Statement.Writer {
+        private final FileStore store;
+        private final CheckedFile.Writer file;
+        private final TableWriter lines;
+        private final TableWriter totals;
+        private final TableWriter priorTotals;
+        private final Row row = new Row();
+
+        FileWriter(FileStore store, String name) {
+            this.store = store;
+            file = new CheckedFile.Writer(store, name);
+            lines = new TableWriter(file);
+            totals = new TableWriter(file);
+            priorTotals = new TableWriter(file);
+            row.entries = 1;
+        }
+
+        @Override
+        public void add(Line line) {
+            row.setKey(line.advertiserId(), 0, line.adId(), line.servicePeriod());
+            write(lines, 0, line.total());
+        }
+
+        @Override
+        public void add(Account account) {
+            row.setKey(account.advertiserId(), 0, 0, 0);
+            write(totals, account.invoice(), account.total());
+            write(priorTotals, 0, new Amounts(0, 0, account.priorMicros()));
+        }
+
+        private void write(TableWriter table, long invoice, Amounts amounts) {
+            row.publish = invoice;
+            row.setAmounts(amounts);
+            table.add(row);
+        }
+
+        @Override
+        public Statement finish() {
+            FileRef ref = SectionedFile.finish(file, List.of(lines.finish(), totals.finish(), priorTotals.finish()));
+            return new PackedStatement(new CheckedFile(store, ref));
+        }
+
+        @Override
+        public void close() {
+            file.close();
+        }
+    }
+}
