@@ -1,0 +1,209 @@
+package clickledger.server.api;
+
+import clickledger.cluster.host.ReplicaReport;
+import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.Peers.NodeView;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.periods.GetClusterTime;
+import clickledger.core.periods.PeriodStatus;
+import clickledger.core.periods.SetClock;
+import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Role;
+import clickledger.server.http.Call;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Route;
+import clickledger.server.http.Values;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as a whole: its status, this node's readiness, and the manual clock. */
+final class ClusterRoutes {
+    /** The status is wanted most when shards don't answer, so it doesn't wait long for them. */
+    private static final long STATUS_TIMEOUT_MS = 1_000;
+
+    private final NodeServices node;
+    private final Seals seals;
+
+    /**
+     * The cluster as one node sees it. What needs a shard that doesn't answer is null.
+     *
+     * @param node the node that answered
+     * @param watermark the lowest of all ledger shards
+     */
+    record Status(
+            @Nullable Instant now,
+            @Nullable Instant watermark,
+            int node,
+            String clusterId,
+            boolean manualClock,
+            Billing billing,
+            @Nullable NextSeal nextSeal,
+            List<Node> nodes,
+            List<Shard> shards) {}
+
+    record Billing(String zone, long graceMs, String currency, int currencyDigits, LocalDate firstPeriod) {
+        static Billing of(ClusterSpec spec) {
+            return new Billing(
+                    spec.calendar().zone(),
+                    spec.calendar().graceMs(),
+                    spec.currency(),
+                    spec.currencyDigits(),
+                    LocalDate.ofEpochDay(spec.firstPeriod()));
+        }
+    }
+
+    /** The oldest period that is not sealed. */
+    record NextSeal(LocalDate period, PeriodStatus.State state, Instant cut, List<String> waitingFor) {}
+
+    record Node(int id, Peers.State state, String url, String zone) {
+        static Node of(NodeView view) {
+            return new Node(
+                    view.member().id(),
+                    view.state(),
+                    view.member().url(),
+                    view.member().zone());
+        }
+    }
+
+    /** One shard's replicas, by node id. Only a ledger shard has a watermark. */
+    record Shard(
+            String shard,
+            @Nullable Integer leader,
+            List<Integer> voters,
+            List<Integer> serving,
+            @Nullable Instant watermark) {}
+
+    record Readiness(boolean ready) {}
+
+    record ClockSetting(@Nullable String now) {}
+
+    record Clock(Instant now) {}
+
+    ClusterRoutes(NodeServices node, Seals seals) {
+        this.node = node;
+        this.seals = seals;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/status", "Time, watermark, nodes and shards; answered without a quorum too")
+                        .allow(Role.values())
+                        .json(Status.class, _ -> status()),
+                Route.get("/health/ready", "Whether this node should be sent requests")
+                        .open()
+                        .json(Readiness.class, _ -> CompletableFuture.completedFuture(readiness())),
+                Route.post("/v1/clock", "Move a manual clock forward")
+                        .audited()
+                        .takes(Clock.class)
+                        .json(Clock.class, this::setClock));
+    }
+
+    private CompletableFuture<Status> status() {
+        CompletableFuture<Optional<Instant>> now = ifAnswered(node.shards()
+                .callLeader(ShardId.CONTROL, new GetClusterTime(), STATUS_TIMEOUT_MS)
+                .thenApply(time -> Instant.ofEpochMilli(time.nowMs())));
+        CompletableFuture<Optional<NextSeal>> nextSeal =
+                ifAnswered(seals.oldestUnsealed(STATUS_TIMEOUT_MS).thenApply(this::nextSeal));
+        Map<ShardId, CompletableFuture<Optional<Instant>>> watermarks = new HashMap<>();
+        for (ShardId shard : node.spec().shards(ShardId.Kind.LEDGER)) {
+            watermarks.put(
+                    shard,
+                    ifAnswered(node.shards()
+                            .callLeader(shard, new CountReads.ReadStatus(), STATUS_TIMEOUT_MS)
+                            .thenApply(ledger -> Instant.ofEpochMilli(ledger.watermarkMs()))));
+        }
+        List<CompletableFuture<?>> all = new ArrayList<>(watermarks.values());
+        all.addAll(List.of(now, nextSeal));
+        return CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> {
+            Map<ShardId, Instant> known = new HashMap<>();
+            watermarks.forEach((shard, watermark) -> watermark.join().ifPresent(time -> known.put(shard, time)));
+            return status(now.join().orElse(null), nextSeal.join().orElse(null), known);
+        });
+    }
+
+    private Status status(@Nullable Instant now, @Nullable NextSeal nextSeal, Map<ShardId, Instant> watermarks) {
+        ClusterSpec spec = node.spec();
+        List<NodeView> nodes = node.nodes().get();
+        return new Status(
+                now == null && !spec.manualClock() ? Instant.ofEpochMilli(System.currentTimeMillis()) : now,
+                watermarks.size() == spec.ledgerShards() ? Collections.min(watermarks.values()) : null,
+                node.self(),
+                spec.clusterId(),
+                spec.manualClock(),
+                Billing.of(spec),
+                nextSeal,
+                nodes.stream().map(Node::of).toList(),
+                spec.allShards().stream()
+                        .map(shard -> shard(shard, nodes, watermarks.get(shard)))
+                        .toList());
+    }
+
+    private NextSeal nextSeal(PeriodStatus status) {
+        return new NextSeal(
+                LocalDate.ofEpochDay(status.period()),
+                status.state(),
+                Instant.ofEpochMilli(node.spec().calendar().cutMs(status.period())),
+                status.waitingFor());
+    }
+
+    /** The leader and the voters are those of the highest term that any node reports. */
+    private static Shard shard(ShardId shard, List<NodeView> nodes, @Nullable Instant watermark) {
+        Integer leader = null;
+        long term = -1;
+        List<Integer> voters = List.of();
+        List<Integer> serving = new ArrayList<>();
+        for (NodeView view : nodes) {
+            for (ReplicaReport replica : view.replicas()) {
+                if (!replica.shard().equals(shard)) {
+                    continue;
+                }
+                if (replica.serving()) {
+                    serving.add(view.member().id());
+                }
+                if (replica.term() > term || (replica.term() == term && replica.leading())) {
+                    term = replica.term();
+                    voters = replica.voters();
+                    leader = replica.leading() ? view.member().id() : null;
+                }
+            }
+        }
+        return new Shard(shard.toString(), leader, voters, serving, watermark);
+    }
+
+    /** Asks only after this node's own shards, so that one shard's trouble doesn't unlist a large cluster's nodes. */
+    private Readiness readiness() {
+        List<NodeView> nodes = node.nodes().get();
+        NodeView own = nodes.stream()
+                .filter(view -> view.member().id() == node.self() && view.state() == Peers.State.READY)
+                .findAny()
+                .orElseThrow(() -> Problem.unavailable("this node is catching up"));
+        for (ReplicaReport replica : own.replicas()) {
+            if (shard(replica.shard(), nodes, null).leader() == null) {
+                throw Problem.unavailable(replica.shard() + " has no leader in reach");
+            }
+        }
+        return new Readiness(true);
+    }
+
+    private CompletableFuture<Clock> setClock(Call call) {
+        if (!node.spec().manualClock()) {
+            throw Problem.conflict("this cluster runs on the real clock; only one made with --manual-clock can be set");
+        }
+        long nowMs = Values.timeMs(
+                "now", Values.required("now", call.json(ClockSetting.class).now()));
+        return node.ask(ShardId.CONTROL, new SetClock(nowMs)).thenApply(_ -> new Clock(Instant.ofEpochMilli(nowMs)));
+    }
+
+    private static <T> CompletableFuture<Optional<T>> ifAnswered(CompletableFuture<T> answer) {
+        return answer.thenApply(Optional::of).exceptionally(_ -> Optional.empty());
+    }
+}

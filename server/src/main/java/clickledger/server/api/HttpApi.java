@@ -1,0 +1,75 @@
+package clickledger.server.api;
+
+import clickledger.server.auth.AdminToken;
+import clickledger.server.http.HttpLimits;
+import clickledger.server.http.HttpServer;
+import clickledger.server.http.OpenApi;
+import clickledger.server.http.Route;
+import clickledger.server.ingest.Gateway;
+import clickledger.server.metrics.HttpMetrics;
+import clickledger.server.metrics.MetricsRoute;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's HTTP API: the route table, and the server that serves it. */
+public final class HttpApi implements AutoCloseable {
+    private final List<Route> routes;
+    private final HttpServer server;
+
+    /** Listens once this returns. */
+    public HttpApi(
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            HttpLimits limits,
+            NodeServices node,
+            byte[] adminTokenSha256,
+            List<Route> moreRoutes) {
+        routes = routeTable(node, moreRoutes);
+        HttpMetrics metrics = new HttpMetrics(node.metrics());
+        server = new HttpServer(
+                address, tls, limits, new HttpServer.Service(routes, new AdminToken(adminTokenSha256), metrics));
+        metrics.watch(server);
+    }
+
+    /** @param moreRoutes those that need more of the node than {@link NodeServices} has */
+    public static HttpApi start(
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            NodeServices node,
+            byte[] adminTokenSha256,
+            List<Route> moreRoutes) {
+        HttpLimits limits = HttpLimits.forHeap(Runtime.getRuntime().maxMemory());
+        return new HttpApi(address, tls, limits, node, adminTokenSha256, moreRoutes);
+    }
+
+    public InetSocketAddress address() {
+        return server.address();
+    }
+
+    public List<Route> routes() {
+        return routes;
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+
+    private static List<Route> routeTable(NodeServices node, List<Route> moreRoutes) {
+        Seals seals = new Seals(node);
+        List<Route> routes = new ArrayList<>();
+        routes.addAll(new Gateway(node.spec(), node.shards(), node.metrics()).routes());
+        routes.addAll(new CountRoutes(node).routes());
+        routes.addAll(new LedgerRoutes(node).routes());
+        routes.addAll(new StoryRoutes(node).routes());
+        routes.addAll(new PeriodRoutes(node).routes());
+        routes.addAll(new InvoiceRoutes(node, seals).routes());
+        routes.addAll(new ClusterRoutes(node, seals).routes());
+        routes.addAll(moreRoutes);
+        routes.add(new MetricsRoute(node, seals).route());
+        return OpenApi.describing(routes);
+    }
+}

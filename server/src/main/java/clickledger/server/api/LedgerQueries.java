@@ -1,0 +1,39 @@
+package clickledger.server.api;
+
+import clickledger.core.ledger.Page;
+import clickledger.core.ledger.TimeRange;
+import clickledger.server.http.Call;
+import clickledger.server.http.Parameter;
+import clickledger.server.http.Problem;
+import java.util.Objects;
+
+/** The query parameters that reads of ledger shards share. */
+public final class LedgerQueries {
+    public static final Parameter FROM = Parameter.required("from", "Windows that start at or after this time.");
+    public static final Parameter TO = Parameter.required("to", "Windows that start before this time.");
+
+    private LedgerQueries() {}
+
+    public static TimeRange range(Call call) {
+        return range(call.timeMs(FROM.name()), call.timeMs(TO.name()));
+    }
+
+    /** An end that is not given is open. */
+    public static TimeRange optionalRange(Call call) {
+        return range(
+                Objects.requireNonNullElse(call.optionalTimeMs(FROM.name()), TimeRange.ALL.fromMs()),
+                Objects.requireNonNullElse(call.optionalTimeMs(TO.name()), TimeRange.ALL.toMs()));
+    }
+
+    /** The ledger shards make and check their own cursors. */
+    public static Page page(Call call) {
+        return new Page(call.limit(), call.optionalText(Parameter.CURSOR.name()));
+    }
+
+    private static TimeRange range(long fromMs, long toMs) {
+        if (fromMs > toMs) {
+            throw Problem.invalid("from is after to");
+        }
+        return new TimeRange(fromMs, toMs);
+    }
+}

@@ -1,0 +1,14 @@
+package clickledger.server.http;
+
+import org.jspecify.annotations.Nullable;
+
+/** Tells whose a bearer token is. It is called on network threads, for each request, and must not block. */
+public interface Authenticator {
+    /**
+     * The token's owner, or null if it is unknown or revoked.
+     *
+     * @throws Problem if this node can't tell now
+     */
+    @Nullable
+    Caller identify(String token);
+}

@@ -1,0 +1,102 @@
+package clickledger.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A request's body. It takes memory only as its bytes arrive or are unpacked, so a promise of length costs nothing. */
+final class Body {
+    private static final int FIRST_BYTES = 32 << 10;
+    private static final int GZIP_BUFFER_BYTES = 8 << 10;
+    private static final byte[] EMPTY = {};
+
+    private final MemoryBudget.Lease lease;
+    private final int maxBytes;
+    private final boolean gzipped;
+    private final int expectedBytes;
+    private byte[] bytes = EMPTY;
+    private int size;
+
+    Body(HttpRequest head, int maxBytes, MemoryBudget.Lease lease) {
+        this.lease = lease;
+        this.maxBytes = maxBytes;
+        gzipped = isGzip(head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity"));
+        long declared = HttpUtil.getContentLength(head, -1L);
+        if (declared > maxBytes) {
+            throw tooLarge();
+        }
+        lease.requireRoom(Math.max(0, declared));
+        expectedBytes = declared < 0 ? maxBytes : (int) declared;
+    }
+
+    void append(ByteBuf content) {
+        int length = content.readableBytes();
+        if (length > maxBytes - size) {
+            throw tooLarge();
+        }
+        if (length > bytes.length - size) {
+            bytes = grow(bytes, Math.max(size + length, Math.min(expectedBytes, doubled(size))));
+        }
+        content.getBytes(content.readerIndex(), bytes, size, length);
+        size += length;
+    }
+
+    /** The whole body, or null if it unpacks to more than {@code effortBytes} and may still be within its limit. */
+    byte @Nullable [] unpack(int effortBytes) {
+        if (!gzipped) {
+            return size > effortBytes ? null : trimmed(bytes, size);
+        }
+        int wanted = Math.min(effortBytes, maxBytes) + 1;
+        byte[] unpacked = EMPTY;
+        int length = 0;
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes, 0, size), GZIP_BUFFER_BYTES)) {
+            while (length == unpacked.length && length < wanted) {
+                unpacked = grow(unpacked, Math.min(wanted, doubled(length)));
+                length += in.readNBytes(unpacked, length, unpacked.length - length);
+            }
+        } catch (IOException e) {
+            String cause = e.getMessage() == null ? "it ends early" : e.getMessage();
+            throw Problem.invalid("Content-Encoding is gzip, but the body is not valid gzip: " + cause);
+        }
+        if (length > maxBytes) {
+            throw tooLarge();
+        }
+        return length > effortBytes ? null : trimmed(unpacked, length);
+    }
+
+    private byte[] grow(byte[] old, int capacity) {
+        lease.take(capacity - old.length);
+        return Arrays.copyOf(old, capacity);
+    }
+
+    private Problem tooLarge() {
+        String limit = maxBytes >= 1 << 20 ? (maxBytes >> 20) + " MiB" : (maxBytes >> 10) + " KiB";
+        return Problem.tooLarge("the body is larger than the limit of " + limit + " unpacked");
+    }
+
+    private static int doubled(int length) {
+        return Math.max(FIRST_BYTES, 2 * length);
+    }
+
+    private static byte[] trimmed(byte[] array, int length) {
+        return length == array.length ? array : Arrays.copyOf(array, length);
+    }
+
+    private static boolean isGzip(String encoding) {
+        return switch (encoding.toLowerCase(Locale.ROOT)) {
+            case "identity", "" -> false;
+            case "gzip", "x-gzip" -> true;
+            default ->
+                throw Problem.unsupported(
+                        "Content-Encoding " + Values.quote(encoding) + " is not supported; use gzip or none");
+        };
+    }
+}

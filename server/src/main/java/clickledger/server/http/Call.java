@@ -1,0 +1,133 @@
+package clickledger.server.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A request, as a handler sees it. A getter throws a {@link Problem} if the client's value is missing or bad. */
+public final class Call {
+    private static final int DEFAULT_LIMIT = 1_000;
+    private static final int MAX_LIMIT = 10_000;
+    /** A plus sign that the client didn't escape arrives as a space. */
+    private static final Pattern SPACE_BEFORE_OFFSET =
+            Pattern.compile("(?<=:\\d\\d(?:\\.\\d{1,9})?) (?=\\d\\d:\\d\\d$)");
+
+    private final @Nullable Caller caller;
+    private final HttpHeaders headers;
+    private final Map<String, String> variables;
+    private final QueryStringDecoder uri;
+    private final byte[] body;
+    private final ScheduledExecutorService loop;
+
+    Call(
+            @Nullable Caller caller,
+            HttpHeaders headers,
+            Map<String, String> variables,
+            QueryStringDecoder uri,
+            byte[] body,
+            ScheduledExecutorService loop) {
+        this.loop = loop;
+        this.caller = caller;
+        this.headers = headers;
+        this.variables = variables;
+        this.uri = uri;
+        this.body = body;
+    }
+
+    public Caller caller() {
+        return Objects.requireNonNull(caller, "an open route has no caller");
+    }
+
+    public @Nullable String header(CharSequence name) {
+        return headers.get(name);
+    }
+
+    /** The connection's network thread. Short work that continues there costs no hand-off. */
+    public ScheduledExecutorService loop() {
+        return loop;
+    }
+
+    /** The body, unpacked. */
+    public byte[] body() {
+        return body;
+    }
+
+    public <T> T json(Class<T> type) {
+        return Json.read(body, type);
+    }
+
+    /** A variable of the path, or else a query parameter. */
+    public @Nullable String optionalText(String name) {
+        String variable = variables.get(name);
+        if (variable != null) {
+            return variable;
+        }
+        List<String> values;
+        try {
+            values = uri.parameters().getOrDefault(name, List.of());
+        } catch (IllegalArgumentException e) {
+            throw Problem.invalid("the query has a bad percent escape");
+        }
+        if (values.size() > 1) {
+            throw Problem.invalid(name + " is given more than once");
+        }
+        return values.isEmpty() || values.getFirst().isEmpty() ? null : values.getFirst();
+    }
+
+    public String text(String name) {
+        return Values.required(name, optionalText(name));
+    }
+
+    public long id(String name) {
+        return Values.id(name, text(name));
+    }
+
+    public @Nullable Long optionalId(String name) {
+        return optionalText(name) == null ? null : id(name);
+    }
+
+    public int period(String name) {
+        return Values.period(name, text(name));
+    }
+
+    public @Nullable Integer optionalPeriod(String name) {
+        return optionalText(name) == null ? null : period(name);
+    }
+
+    public long timeMs(String name) {
+        String text = text(name);
+        // Zero is the same instant in every unit.
+        return text.equals("0")
+                ? 0
+                : Values.timeMs(name, SPACE_BEFORE_OFFSET.matcher(text).replaceFirst("+"));
+    }
+
+    public @Nullable Long optionalTimeMs(String name) {
+        return optionalText(name) == null ? null : timeMs(name);
+    }
+
+    public <E extends Enum<E>> E choice(String name, E byDefault) {
+        String text = optionalText(name);
+        return text == null ? byDefault : Values.choice(name, text, byDefault.getDeclaringClass());
+    }
+
+    /** The size of the page. */
+    public int limit() {
+        Long limit = optionalId(Parameter.LIMIT.name());
+        if (limit != null && limit > MAX_LIMIT) {
+            throw Problem.invalid("limit is " + limit + "; it may be at most " + MAX_LIMIT);
+        }
+        return limit == null ? DEFAULT_LIMIT : limit.intValue();
+    }
+
+    /** Where the page starts, as it was given to {@link Cursors#encode}; null for the first page. */
+    public <T extends Record> @Nullable T cursor(Class<T> type) {
+        String text = optionalText(Parameter.CURSOR.name());
+        return text == null ? null : Cursors.decode(text, type);
+    }
+}

@@ -1,0 +1,315 @@
+package clickledger.server.http;
+
+import clickledger.server.http.Exchange.Stage;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection: it gathers requests, starts them, and answers in the order of asking. Pipelined batches of
+ * items run at once; any other request runs alone, and so sees the writes before it. All state belongs to the
+ * channel's thread.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int MAX_PIPELINED = 128;
+    private static final int CHECKS_PER_SLOW_LIMIT = 4;
+    /** A refused body is read and dropped, to keep the connection, unless it is larger than any route takes. */
+    private static final long MAX_DROPPED_BYTES = 32 << 20;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Channel channel;
+    private final Dispatcher dispatcher;
+    private final HttpLimits limits;
+    private final ReplyWriter writer;
+    private final Future<?> watchdog;
+    private final ArrayDeque<Exchange> waiting = new ArrayDeque<>(2);
+    private final ArrayDeque<Exchange> started = new ArrayDeque<>(2);
+
+    /** The exchange whose body is arriving. If it is answered already, the body is dropped. */
+    private @Nullable Exchange receiving;
+
+    private boolean takesRequests = true;
+    private boolean inputEnded;
+    private boolean streaming;
+    private boolean advanceScheduled;
+    private int unsentAnswers;
+    private long activeAtMs = nowMs();
+    private long requestStartMs = NEVER;
+    private long closeAtMs = NEVER;
+
+    Connection(Channel channel, Dispatcher dispatcher, HttpLimits limits) {
+        this.channel = channel;
+        this.dispatcher = dispatcher;
+        this.limits = limits;
+        writer = new ReplyWriter(channel);
+        long periodMs = limits.slowMs() / CHECKS_PER_SLOW_LIMIT;
+        watchdog = channel.eventLoop().scheduleWithFixedDelay(this::check, periodMs, periodMs, TimeUnit.MILLISECONDS);
+    }
+
+    static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    /** Starts the clock on a request, since the decoder says nothing until a head is whole. */
+    void bytesArrived() {
+        if (requestStartMs == NEVER && takesRequests) {
+            requestStartMs = nowMs();
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (message instanceof HttpRequest head && takesRequests) {
+                receiving = dispatcher.open(head);
+                waiting.add(receiving);
+                takesRequests = receiving.keepAlive;
+                requestStartMs = nowMs();
+            }
+            if (receiving != null) {
+                receive(receiving, (HttpObject) message);
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        advance();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        advanceSoon();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            abandonRequest(Problem.invalid("the connection ended before the request's body did"));
+            advance();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        watchdog.cancel(false);
+        waiting.forEach(Exchange::finish);
+        waiting.clear();
+        advance();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+            LOG.error("Closing the connection from {}", channel.remoteAddress(), cause);
+        }
+        channel.close();
+    }
+
+    private void receive(Exchange exchange, HttpObject part) {
+        if (part.decoderResult().isFailure()) {
+            abandonRequest(malformed(part.decoderResult().cause()));
+            return;
+        }
+        if (part instanceof HttpContent content) {
+            exchange.owesContinue = false;
+            exchange.receivedBytes += content.content().readableBytes();
+            try {
+                if (exchange.body != null) {
+                    exchange.body.append(content.content());
+                }
+            } catch (Problem problem) {
+                exchange.answer(problem.reply());
+            }
+            if (exchange.receivedBytes > MAX_DROPPED_BYTES) {
+                abandonRequest(Problem.tooLarge("the body is too large"));
+            }
+        }
+        if (part instanceof LastHttpContent) {
+            receiving = null;
+            requestStartMs = NEVER;
+            if (exchange.stage == Stage.RECEIVING) {
+                exchange.stage = Stage.RECEIVED;
+            }
+        }
+    }
+
+    /** Gives up on the input. What was asked before is still answered. */
+    private void abandonRequest(Problem problem) {
+        if (receiving != null) {
+            receiving.keepAlive = false;
+            if (receiving.stage == Stage.RECEIVING) {
+                receiving.answer(problem.reply());
+            }
+        }
+        receiving = null;
+        requestStartMs = NEVER;
+        takesRequests = false;
+    }
+
+    /** Does all that can be done now. */
+    private void advance() {
+        boolean wrote = sendAnswered();
+        while (startNext()) {
+            wrote |= sendAnswered();
+        }
+        Exchange next = waiting.peek();
+        if (next != null && next.owesContinue && started.isEmpty() && !streaming) {
+            next.owesContinue = false;
+            writer.writeContinue();
+            wrote = true;
+        }
+        if (wrote) {
+            channel.flush();
+        }
+        regulateInput();
+        if (!takesRequests && isQuiet()) {
+            close();
+        }
+    }
+
+    /** One task serves all the answers that came at once, with one flush. */
+    private void advanceSoon() {
+        if (!advanceScheduled) {
+            advanceScheduled = true;
+            channel.eventLoop().execute(() -> {
+                advanceScheduled = false;
+                advance();
+            });
+        }
+    }
+
+    private boolean startNext() {
+        Exchange next = waiting.peek();
+        if (next == null || next.stage == Stage.RECEIVING || streaming || !channel.isWritable()) {
+            return false;
+        }
+        if (!started.isEmpty() && !(next.takesBatches() && started.getLast().takesBatches())) {
+            return false;
+        }
+        started.add(waiting.remove());
+        if (next.stage == Stage.RECEIVED) {
+            next.stage = Stage.RUNNING;
+            dispatcher
+                    .run(next, channel.eventLoop())
+                    .thenAcceptAsync(reply -> answered(next, reply), channel.eventLoop());
+        }
+        return true;
+    }
+
+    private void answered(Exchange exchange, Reply reply) {
+        exchange.answer(reply);
+        if (started.size() == 1) {
+            advance();
+        } else {
+            advanceSoon();
+        }
+    }
+
+    private boolean sendAnswered() {
+        boolean wrote = false;
+        while (!streaming && !started.isEmpty() && started.getFirst().stage == Stage.ANSWERED) {
+            Exchange exchange = started.removeFirst();
+            Reply reply = Objects.requireNonNull(exchange.reply);
+            dispatcher.record(exchange, reply.status());
+            streaming = reply.rest() != null;
+            unsentAnswers++;
+            ChannelFuture sent = writer.write(exchange, reply);
+            if (!exchange.keepAlive) {
+                dropLaterRequests();
+            }
+            sent.addListener(result -> sent(exchange, result.isSuccess()));
+            wrote = true;
+        }
+        return wrote;
+    }
+
+    private void sent(Exchange exchange, boolean whole) {
+        exchange.finish();
+        unsentAnswers--;
+        activeAtMs = nowMs();
+        if (!whole) {
+            channel.close();
+        }
+        boolean endsStream = Objects.requireNonNull(exchange.reply).rest() != null;
+        streaming &= !endsStream;
+        if (endsStream || !takesRequests) {
+            advanceSoon();
+        }
+    }
+
+    private void dropLaterRequests() {
+        takesRequests = false;
+        receiving = null;
+        requestStartMs = NEVER;
+        waiting.forEach(Exchange::finish);
+        waiting.clear();
+    }
+
+    private void regulateInput() {
+        boolean room = waiting.size() + started.size() < MAX_PIPELINED && channel.isWritable();
+        if (room != channel.config().isAutoRead()) {
+            channel.config().setAutoRead(room);
+            requestStartMs = receiving == null ? NEVER : nowMs();
+        }
+    }
+
+    private boolean isQuiet() {
+        return waiting.isEmpty() && started.isEmpty() && unsentAnswers == 0;
+    }
+
+    /** Closing with input unread would reset the connection and lose the last answer, so the client closes first. */
+    private void close() {
+        if (inputEnded || !(channel instanceof DuplexChannel socket)) {
+            channel.close();
+        } else if (closeAtMs == NEVER) {
+            closeAtMs = nowMs() + limits.slowMs();
+            socket.shutdownOutput();
+        }
+    }
+
+    private void check() {
+        long nowMs = nowMs();
+        boolean idle = isQuiet() && receiving == null && nowMs - activeAtMs > limits.idleMs();
+        if (idle || nowMs >= closeAtMs || writer.isStalled(limits)) {
+            channel.close();
+        } else if (requestStartMs != NEVER
+                && channel.config().isAutoRead()
+                && nowMs - requestStartMs > limits.allowedMs(receiving == null ? 0 : receiving.receivedBytes)) {
+            abandonRequest(new Problem(408, "too_slow", "the request's body came too slowly"));
+            advance();
+        }
+    }
+
+    private static Problem malformed(Throwable cause) {
+        return switch (cause) {
+            case TooLongHttpLineException _ -> new Problem(414, "too_large", "the request line is too long");
+            case TooLongHttpHeaderException _ -> new Problem(431, "too_large", "the headers are too long");
+            default -> Problem.invalid("the request is not valid HTTP/1.1");
+        };
+    }
+}

@@ -1,0 +1,173 @@
+package clickledger.server.http;
+
+import clickledger.core.replica.Refusal;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides about a request from its head alone (route, token, role, room), and later runs its handler. */
+final class Dispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+    private static final Logger AUDIT = LoggerFactory.getLogger("clickledger.audit");
+    private static final String BEARER = "Bearer ";
+    /** A network thread serves many connections, so more than a millisecond or two of parsing is done elsewhere. */
+    private static final int INLINE_BODY_BYTES = 512 << 10;
+
+    private static final int WRITE_OVERHEAD_BYTES = 1 << 10;
+    /** An answer's size is unknown until it is made, so this bounds how many are being made. */
+    private static final int READ_OVERHEAD_BYTES = 32 << 10;
+
+    private final Router router;
+    private final Authenticator authenticator;
+    private final HttpServer.Observer observer;
+    private final Executor largeBodies;
+    private final MemoryBudget bodies;
+    private final MemoryBudget answers;
+
+    Dispatcher(HttpServer.Service service, HttpLimits limits, Executor largeBodies) {
+        router = new Router(service.routes());
+        authenticator = service.authenticator();
+        observer = service.observer();
+        this.largeBodies = largeBodies;
+        bodies = new MemoryBudget(limits.bodyBytes());
+        answers = new MemoryBudget(limits.answerBytes());
+    }
+
+    long heldBytes() {
+        return bodies.usedBytes() + answers.usedBytes();
+    }
+
+    /** An exchange that is ready for its body, or already answered with a refusal. */
+    Exchange open(HttpRequest head) {
+        boolean write = head.method().equals(HttpMethod.POST);
+        Exchange exchange = new Exchange(head, (write ? bodies : answers).new Lease());
+        try {
+            if (head.decoderResult().isSuccess()) {
+                route(exchange, write ? WRITE_OVERHEAD_BYTES : READ_OVERHEAD_BYTES);
+            }
+        } catch (RuntimeException e) {
+            exchange.answer(replyTo(exchange, e));
+        }
+        return exchange;
+    }
+
+    /** Runs the handler. The future never fails, and may complete on any thread. */
+    CompletableFuture<Reply> run(Exchange exchange, EventLoop loop) {
+        Body body = Objects.requireNonNull(exchange.body);
+        exchange.body = null;
+        CompletableFuture<Reply> reply;
+        try {
+            byte[] small = body.unpack(INLINE_BODY_BYTES);
+            reply = small != null
+                    ? handle(exchange, small, loop)
+                    : CompletableFuture.supplyAsync(() -> handleLarge(exchange, body, loop), largeBodies)
+                            .thenCompose(Function.identity());
+        } catch (RuntimeException e) {
+            reply = CompletableFuture.failedFuture(e);
+        }
+        return reply.exceptionally(failure -> replyTo(exchange, failure));
+    }
+
+    /** Counts an answer, and logs it if it was to a privileged action. */
+    void record(Exchange exchange, int status) {
+        Route route = exchange.route;
+        observer.answered(route, status, System.nanoTime() - exchange.startNs);
+        if (route != null && route.audited() && exchange.caller != null) {
+            AUDIT.info("{} {} by token {}: {}", route.method(), exchange.uri.rawPath(), exchange.caller.name(), status);
+        }
+    }
+
+    private void route(Exchange exchange, int overheadBytes) {
+        String path = pathOf(exchange);
+        Router.Match match = router.match(path);
+        if (match == null) {
+            throw Problem.notFound("there is nothing at this path; /openapi.json lists the routes");
+        }
+        HttpMethod method = exchange.head.method();
+        Route route = match.routes().get(method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method);
+        if (route == null) {
+            List<String> methods = match.routes().keySet().stream()
+                    .map(HttpMethod::name)
+                    .sorted()
+                    .toList();
+            Problem problem = new Problem(405, "method_not_allowed", "use " + String.join(" or ", methods));
+            exchange.answer(problem.reply().withHeader("allow", String.join(", ", methods)));
+            return;
+        }
+        exchange.route = route;
+        exchange.variables = match.variables();
+        if (!route.isOpen()) {
+            exchange.caller = identify(exchange.head.headers().get(HttpHeaderNames.AUTHORIZATION));
+            authorize(exchange.caller, route, match.variables().get("advertiser"));
+            exchange.lease.take(overheadBytes);
+        }
+        if (route.admission() != null) {
+            route.admission().run();
+        }
+        exchange.body = new Body(exchange.head, route.isOpen() ? 0 : route.maxBodyBytes(), exchange.lease);
+    }
+
+    private Caller identify(@Nullable String authorization) {
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            throw new Problem(401, "unauthorized", "send a token in the header Authorization: Bearer TOKEN");
+        }
+        Caller caller =
+                authenticator.identify(authorization.substring(BEARER.length()).strip());
+        if (caller == null) {
+            throw new Problem(401, "unauthorized", "the token is unknown or revoked");
+        }
+        return caller;
+    }
+
+    private static void authorize(Caller caller, Route route, @Nullable String advertiser) {
+        if (!route.roles().contains(caller.role())) {
+            String roles = route.roles().stream().map(Values::nameOf).collect(Collectors.joining(" or "));
+            throw Problem.forbidden("this needs the role " + roles + "; the token has " + Values.nameOf(caller.role()));
+        }
+        if (advertiser != null) {
+            caller.requireAdvertiser(Values.id("advertiser", advertiser));
+        }
+    }
+
+    private static CompletableFuture<Reply> handle(Exchange exchange, byte[] body, EventLoop loop) {
+        Call call = new Call(exchange.caller, exchange.head.headers(), exchange.variables, exchange.uri, body, loop);
+        return Objects.requireNonNull(exchange.route).handler().handle(call);
+    }
+
+    private static CompletableFuture<Reply> handleLarge(Exchange exchange, Body body, EventLoop loop) {
+        return handle(exchange, Objects.requireNonNull(body.unpack(Integer.MAX_VALUE)), loop);
+    }
+
+    private static String pathOf(Exchange exchange) {
+        try {
+            return exchange.uri.path();
+        } catch (IllegalArgumentException e) {
+            throw Problem.invalid("the path has a bad percent escape");
+        }
+    }
+
+    private static Reply replyTo(Exchange exchange, Throwable failure) {
+        Problem problem = switch (Refusal.unwrap(failure)) {
+            case Problem known -> known;
+            case Refusal refusal -> Problem.of(refusal);
+            case RejectedExecutionException _ ->
+                Problem.overloaded("too many large requests are waiting; send it again");
+            case Throwable bug -> {
+                LOG.error("{} failed", exchange.route == null ? "A request" : exchange.route.path(), bug);
+                yield new Problem(500, "internal", "the node failed; its log has the cause");
+            }
+        };
+        return problem.reply();
+    }
+}

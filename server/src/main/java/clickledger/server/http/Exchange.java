@@ -1,0 +1,78 @@
+package clickledger.server.http;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its answer on their way through a {@link Connection}. It belongs to that connection's thread. */
+final class Exchange {
+    /** The stages, in order. A refusal skips to {@link #ANSWERED}. */
+    enum Stage {
+        RECEIVING,
+        RECEIVED,
+        RUNNING,
+        ANSWERED
+    }
+
+    final HttpRequest head;
+    final QueryStringDecoder uri;
+    final MemoryBudget.Lease lease;
+    final long startNs = System.nanoTime();
+
+    Stage stage = Stage.RECEIVING;
+    boolean keepAlive;
+    boolean owesContinue;
+    long receivedBytes;
+    Map<String, String> variables = Map.of();
+
+    @Nullable
+    Route route;
+
+    @Nullable
+    Caller caller;
+
+    @Nullable
+    Body body;
+
+    @Nullable
+    Reply reply;
+
+    Exchange(HttpRequest head, MemoryBudget.Lease lease) {
+        this.head = head;
+        this.lease = lease;
+        uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(originForm(head.uri()));
+        keepAlive = HttpUtil.isKeepAlive(head);
+        owesContinue = HttpUtil.is100ContinueExpected(head);
+    }
+
+    void answer(Reply answer) {
+        stage = Stage.ANSWERED;
+        reply = answer;
+        body = null;
+        lease.release();
+        lease.charge(answer.body().length);
+        // A client that was never told to continue may or may not send its body, so the next byte is ambiguous.
+        keepAlive &= !owesContinue && answer.status() != 413;
+    }
+
+    /** Frees what is held for an answer that is sent, or never will be. */
+    void finish() {
+        lease.release();
+        if (reply != null && reply.rest() != null) {
+            reply.rest().close();
+        }
+    }
+
+    boolean takesBatches() {
+        return route != null && route.takesBatches();
+    }
+
+    /** Proxies may send the whole URL. */
+    private static String originForm(String target) {
+        int host = target.startsWith("/") ? -1 : target.indexOf("://");
+        int path = host < 0 ? -1 : target.indexOf('/', host + "://".length());
+        return path < 0 ? target : target.substring(path);
+    }
+}

@@ -1,0 +1,27 @@
+package clickledger.server.http;
+
+/**
+ * What clients may cost the server.
+ *
+ * @param bodyBytes the memory for all requests with a body, from their first byte until they are answered
+ * @param answerBytes the memory for all other requests and their answers, until the client has taken them
+ * @param slowMs how long a request's head may take; its body or an answer may take this and a second for each 128 KiB
+ * @param idleMs how long a connection may be unused
+ */
+public record HttpLimits(long bodyBytes, long answerBytes, int connections, long slowMs, long idleMs) {
+    private static final long MIB = 1 << 20;
+    private static final long SLOWEST_BYTES_PER_MS = 128;
+
+    public static HttpLimits forHeap(long heapBytes) {
+        return new HttpLimits(
+                Math.clamp(heapBytes / 8, 48 * MIB, 256 * MIB),
+                Math.clamp(heapBytes / 16, 16 * MIB, 128 * MIB),
+                Math.clamp(heapBytes / (16 << 10), 1_024, 100_000),
+                10_000,
+                300_000);
+    }
+
+    long allowedMs(long bytes) {
+        return slowMs + bytes / SLOWEST_BYTES_PER_MS;
+    }
+}

@@ -1,0 +1,147 @@
+package clickledger.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a route table over HTTP/1.1. */
+public final class HttpServer implements AutoCloseable {
+    /** Few, since a busy thread is woken less often for the same work. */
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
+
+    private static final int BACKLOG = 16_384;
+    private static final int MAX_LINE_BYTES = 4 << 10;
+    private static final int MAX_HEADER_BYTES = 12 << 10;
+    private static final int MAX_CHUNK_BYTES = 64 << 10;
+    /** Short enough that a large write is still answered in time. */
+    private static final int MAX_WAITING_LARGE_BODIES = 32;
+
+    private final HttpLimits limits;
+    private final @Nullable SslContext tls;
+    private final ExecutorService largeBodies = largeBodyPool();
+    private final EventLoopGroup loops =
+            new MultiThreadIoEventLoopGroup(THREADS, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+    private final Dispatcher dispatcher;
+    private final ChannelGroup connections;
+    private final Channel listener;
+
+    /** Hears of each answer, on a network thread. The route is null if none matched. */
+    public interface Observer {
+        void answered(@Nullable Route route, int status, long elapsedNs);
+    }
+
+    /** What a server serves. */
+    public record Service(List<Route> routes, Authenticator authenticator, Observer observer) {}
+
+    /** Listens once this returns. */
+    public HttpServer(InetSocketAddress address, @Nullable SslContext tls, HttpLimits limits, Service service) {
+        this.limits = limits;
+        this.tls = tls;
+        dispatcher = new Dispatcher(service, limits, largeBodies);
+        connections = new DefaultChannelGroup(loops.next(), true);
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, BACKLOG)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            stopThreads();
+            String message = "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": "
+                    + bound.cause().getMessage();
+            throw new UncheckedIOException(message, new IOException(bound.cause()));
+        }
+        listener = bound.channel();
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    public int connections() {
+        return connections.size();
+    }
+
+    /** The memory that requests and their answers hold now. */
+    public long heldBytes() {
+        return dispatcher.heldBytes();
+    }
+
+    @Override
+    public void close() {
+        listener.close().awaitUninterruptibly();
+        connections.close().awaitUninterruptibly();
+        stopThreads();
+    }
+
+    private void accept(Channel channel) {
+        if (connections.size() >= limits.connections()) {
+            channel.close();
+            return;
+        }
+        connections.add(channel);
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        HttpDecoderConfig decoding = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(MAX_CHUNK_BYTES);
+        Connection connection = new Connection(channel, dispatcher, limits);
+        HttpRequestDecoder decoder = new HttpRequestDecoder(decoding) {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+                connection.bytesArrived();
+                super.channelRead(context, bytes);
+            }
+        };
+        channel.pipeline().addLast(new HttpResponseEncoder(), decoder, connection);
+    }
+
+    private void stopThreads() {
+        largeBodies.shutdown();
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private static ExecutorService largeBodyPool() {
+        return new ThreadPoolExecutor(
+                THREADS,
+                THREADS,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_WAITING_LARGE_BODIES),
+                Thread.ofPlatform().name("http-large-", 0).daemon().factory());
+    }
+}

@@ -1,0 +1,57 @@
+package clickledger.server.http;
+
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The API's JSON, made from records: names in snake case, enums in lower case, an {@code Instant} as RFC 3339 in UTC,
+ * and a {@code BigInteger} with all its digits.
+ */
+public final class Json {
+    public static final String CONTENT_TYPE = "application/json";
+
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .build();
+
+    private Json() {}
+
+    public static byte[] write(Object value) {
+        return MAPPER.writeValueAsBytes(value);
+    }
+
+    /**
+     * Reads a request's body. Components for ids, times and enums should be strings, which take numbers too, and go
+     * through {@link Values}, so that the message names the cause.
+     */
+    public static <T> T read(byte[] body, Class<T> type) {
+        try {
+            T value = MAPPER.readValue(body, type);
+            if (value != null) {
+                return value;
+            }
+        } catch (StreamReadException e) {
+            throw Problem.invalid("the body is not valid JSON: " + e.getOriginalMessage());
+        } catch (JacksonException e) {
+            if (!e.getPath().isEmpty()) {
+                throw Problem.invalid(pathOf(e) + " has the wrong type");
+            }
+        }
+        throw Problem.invalid("the body must be one JSON object");
+    }
+
+    private static String pathOf(JacksonException failure) {
+        return failure.getPath().stream()
+                .map(step -> step.getPropertyName() != null ? step.getPropertyName() : String.valueOf(step.getIndex()))
+                .collect(Collectors.joining("."));
+    }
+}

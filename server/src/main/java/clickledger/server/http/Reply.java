@@ -1,0 +1,55 @@
+package clickledger.server.http;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer.
+ *
+ * @param body the whole body, or the start of a streamed one
+ * @param rest the remainder of a streamed body
+ */
+public record Reply(
+        int status,
+        String contentType,
+        Map<String, String> headers,
+        byte[] body,
+        @Nullable Chunks rest) {
+
+    /**
+     * A long body, a piece at a time. The next piece is asked for once the client has taken the last, so memory stays
+     * bounded. A failure cuts the connection, which tells the client that the body is incomplete.
+     */
+    public interface Chunks {
+        /** The next piece, or none at the end. It is called on a network thread, and must not block. */
+        CompletableFuture<Optional<byte[]>> next();
+
+        /** Called once, however the answer ended. */
+        default void close() {}
+    }
+
+    public static Reply of(int status, String contentType, byte[] body) {
+        return new Reply(status, contentType, Map.of(), body, null);
+    }
+
+    public static Reply json(Object view) {
+        return json(200, view);
+    }
+
+    public static Reply json(int status, Object view) {
+        return of(status, Json.CONTENT_TYPE, Json.write(view));
+    }
+
+    public static Reply streamed(String contentType, Chunks chunks) {
+        return new Reply(200, contentType, Map.of(), new byte[0], chunks);
+    }
+
+    public Reply withHeader(String name, String value) {
+        Map<String, String> more = new HashMap<>(headers);
+        more.put(name, value);
+        return new Reply(status, contentType, more, body, rest);
+    }
+}

@@ -1,0 +1,139 @@
+package clickledger.server.http;
+
+import clickledger.core.replica.Refusal;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes one connection's answers, and knows how long the client has been leaving them untaken. */
+final class ReplyWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplyWriter.class);
+    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
+    private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+
+    private final Channel channel;
+    private long untakenBytes;
+    private long untakenSinceMs;
+
+    ReplyWriter(Channel channel) {
+        this.channel = channel;
+    }
+
+    void writeContinue() {
+        channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+
+    /** Completes when the whole answer has left. The caller flushes. */
+    ChannelFuture write(Exchange exchange, Reply reply) {
+        HttpResponseStatus status = HttpResponseStatus.valueOf(reply.status());
+        boolean headOnly = exchange.head.method().equals(HttpMethod.HEAD);
+        Reply.Chunks rest = reply.rest();
+        // HTTP/1.0 has no chunks, so there the end of the connection ends the body.
+        boolean chunked = rest != null && exchange.head.protocolVersion().isKeepAliveDefault();
+        exchange.keepAlive &= rest == null || chunked;
+        HttpHeaders headers = headersOf(exchange, reply);
+        if (rest == null) {
+            headers.setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length);
+        }
+        if (rest == null || headOnly) {
+            var content = headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(reply.body());
+            return send(
+                    new DefaultFullHttpResponse(
+                            HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE),
+                    content.readableBytes());
+        }
+        if (chunked) {
+            headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
+        channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers));
+        ChannelPromise done = channel.newPromise();
+        stream(reply.body(), rest, done);
+        return done;
+    }
+
+    boolean isStalled(HttpLimits limits) {
+        return untakenBytes > 0 && Connection.nowMs() - untakenSinceMs > limits.allowedMs(untakenBytes);
+    }
+
+    private void stream(byte[] piece, Reply.Chunks rest, ChannelPromise done) {
+        send(Unpooled.wrappedBuffer(piece), piece.length).addListener(sent -> {
+            if (sent.isSuccess()) {
+                pull(rest, done);
+            } else {
+                done.tryFailure(sent.cause());
+            }
+        });
+        channel.flush();
+    }
+
+    private void pull(Reply.Chunks rest, ChannelPromise done) {
+        CompletableFuture.completedFuture(rest)
+                .thenApply(Reply.Chunks::next)
+                .thenCompose(Function.<CompletableFuture<Optional<byte[]>>>identity())
+                .whenCompleteAsync(
+                        (piece, failure) -> {
+                            if (failure != null) {
+                                LOG.warn(
+                                        "A streamed answer was cut off: {}",
+                                        Refusal.of(failure).getMessage());
+                                done.tryFailure(failure);
+                            } else if (piece.isPresent()) {
+                                stream(piece.get(), rest, done);
+                            } else {
+                                channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT, done);
+                            }
+                        },
+                        channel.eventLoop());
+    }
+
+    private ChannelFuture send(Object message, int contentBytes) {
+        long bytes = contentBytes + 1L;
+        if (untakenBytes == 0) {
+            untakenSinceMs = Connection.nowMs();
+        }
+        untakenBytes += bytes;
+        return channel.write(message).addListener(_ -> {
+            untakenBytes -= bytes;
+            untakenSinceMs = Connection.nowMs();
+        });
+    }
+
+    private static HttpHeaders headersOf(Exchange exchange, Reply reply) {
+        HttpHeaders headers = DefaultHttpHeadersFactory.headersFactory().newHeaders();
+        headers.set(HttpHeaderNames.CONTENT_TYPE, reply.contentType());
+        if (!exchange.takesBatches()) {
+            headers.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+            headers.set(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+        }
+        switch (reply.status()) {
+            case 401 -> headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            case 429, 503 -> headers.set(HttpHeaderNames.RETRY_AFTER, "1");
+            default -> {}
+        }
+        if (!exchange.keepAlive) {
+            headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        } else if (!exchange.head.protocolVersion().isKeepAliveDefault()) {
+            headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        }
+        reply.headers().forEach(headers::set);
+        return headers;
+    }
+}

@@ -1,0 +1,158 @@
+package clickledger.server.http;
+
+import clickledger.core.tokens.Role;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of the route table, from which requests are served and the API description is made:
+ *
+ * <pre>
+ * Route.get("/v1/periods/{period}", "Where a period stands").allow(Role.FINANCE).json(Period.class, this::period)
+ * </pre>
+ *
+ * A route is for operators alone until it allows more. Where its path has an {@code {advertiser}}, a token that is
+ * tied to another advertiser is refused; elsewhere the handler must call {@link Caller#requireAdvertiser}.
+ *
+ * @param roles who may call it; empty if it needs no token
+ * @param audited whether each call is logged with its caller
+ * @param admission refuses a write, by throwing a {@link Problem}, before its body is read; null on other routes
+ */
+public record Route(
+        HttpMethod method,
+        String path,
+        String summary,
+        Set<Role> roles,
+        boolean audited,
+        List<Parameter> parameters,
+        int maxBodyBytes,
+        @Nullable Runnable admission,
+        @Nullable Content takes,
+        Content answers,
+        Handler handler) {
+
+    /** Answers a request. It is called on a network thread, and must not block. */
+    public interface Handler {
+        CompletableFuture<Reply> handle(Call call);
+    }
+
+    /**
+     * What a body holds.
+     *
+     * @param view the record that its JSON is made from
+     */
+    public record Content(String mediaType, @Nullable Class<?> view) {}
+
+    public static Builder get(String path, String summary) {
+        return new Builder(HttpMethod.GET, path, summary);
+    }
+
+    public static Builder post(String path, String summary) {
+        return new Builder(HttpMethod.POST, path, summary);
+    }
+
+    public static Builder delete(String path, String summary) {
+        return new Builder(HttpMethod.DELETE, path, summary);
+    }
+
+    public boolean isOpen() {
+        return roles.isEmpty();
+    }
+
+    /** Whether it takes batches of items. Only such requests overlap when a client pipelines them. */
+    public boolean takesBatches() {
+        return admission != null;
+    }
+
+    /** Gathers a route's parts. {@link #json} or {@link #to} ends it. */
+    public static final class Builder {
+        private static final int SMALL_BODY_BYTES = 64 << 10;
+
+        private final HttpMethod method;
+        private final String path;
+        private final String summary;
+        private final Set<Role> roles = EnumSet.of(Role.OPERATOR);
+        private final List<Parameter> parameters = new ArrayList<>();
+        private boolean audited;
+        private int maxBodyBytes = SMALL_BODY_BYTES;
+        private @Nullable Runnable admission;
+        private @Nullable Content takes;
+
+        private Builder(HttpMethod method, String path, String summary) {
+            this.method = method;
+            this.path = path;
+            this.summary = summary;
+        }
+
+        public Builder allow(Role... more) {
+            roles.addAll(List.of(more));
+            return this;
+        }
+
+        /** Needs no token. */
+        public Builder open() {
+            roles.clear();
+            return this;
+        }
+
+        public Builder audited() {
+            audited = true;
+            return this;
+        }
+
+        public Builder query(Parameter... more) {
+            parameters.addAll(List.of(more));
+            return this;
+        }
+
+        public Builder paged() {
+            return query(Parameter.LIMIT, Parameter.CURSOR);
+        }
+
+        public Builder takes(Class<?> view) {
+            takes = new Content(Json.CONTENT_TYPE, view);
+            return this;
+        }
+
+        public Builder takesBatchesOf(Class<?> item, int maxBytes, Runnable admit) {
+            maxBodyBytes = maxBytes;
+            admission = admit;
+            return takes(item);
+        }
+
+        /** Answers 200 with the view as JSON. */
+        public <V> Route json(Class<V> view, Function<Call, CompletableFuture<V>> handler) {
+            return to(view, call -> handler.apply(call).thenApply(Reply::json));
+        }
+
+        /** For a handler that chooses the status or headers of its JSON answer. */
+        public Route to(Class<?> view, Handler handler) {
+            return build(new Content(Json.CONTENT_TYPE, view), handler);
+        }
+
+        public Route to(String mediaType, Handler handler) {
+            return build(new Content(mediaType, null), handler);
+        }
+
+        private Route build(Content answers, Handler handler) {
+            return new Route(
+                    method,
+                    path,
+                    summary,
+                    EnumSet.copyOf(roles),
+                    audited,
+                    List.copyOf(parameters),
+                    maxBodyBytes,
+                    admission,
+                    takes,
+                    answers,
+                    handler);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package clickledger.server.http;
+
+import com.ethlo.time.Field;
+import com.ethlo.time.ITU;
+import com.ethlo.time.LeapSecondException;
+import com.ethlo.time.MutableDateTimeBuffer;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads ids, times and periods as the API takes them, in bodies and URLs alike. A bad value throws a {@link Problem}
+ * that names the field and the cause.
+ */
+public final class Values {
+    /** 1973 in milliseconds, and the year 5138 in seconds. */
+    private static final long FIRST_EPOCH_MS = 100_000_000_000L;
+    /** The end of the year 9999, past which RFC 3339 can't go. */
+    private static final long LAST_EPOCH_MS = 253_402_300_799_999L;
+
+    private static final int MAX_QUOTED_CHARS = 48;
+    private static final long NOT_DIGITS = -1;
+    private static final long OVERFLOW = -2;
+
+    private Values() {}
+
+    public static <T> T required(String field, @Nullable T value) {
+        if (value == null) {
+            throw missing(field);
+        }
+        return value;
+    }
+
+    public static Problem missing(String field) {
+        return Problem.invalid(field + " is missing");
+    }
+
+    /** An advertiser's or an ad's id. */
+    public static long id(String field, String text) {
+        return id(field, text.toCharArray(), 0, text.length());
+    }
+
+    public static long id(String field, char[] text, int offset, int length) {
+        long id = digits(text, offset, length);
+        if (id > 0) {
+            return id;
+        }
+        String value = quote(new String(text, offset, length));
+        throw Problem.invalid(
+                id == OVERFLOW
+                        ? field + " " + value + " is too large; the limit is " + Long.MAX_VALUE
+                        : field + " must be a positive whole number, not " + value);
+    }
+
+    /** RFC 3339 with an offset, cut to whole milliseconds, or epoch milliseconds. */
+    public static long timeMs(String field, String text) {
+        return timeMs(field, text.toCharArray(), 0, text.length(), new MutableDateTimeBuffer());
+    }
+
+    public static long timeMs(String field, char[] text, int offset, int length, MutableDateTimeBuffer scratch) {
+        long number = digits(text, offset, length);
+        if (number != NOT_DIGITS) {
+            return epochMs(field, number == OVERFLOW ? Long.MAX_VALUE : number);
+        }
+        String cause;
+        try {
+            ITU.parseLenient(text, offset, length, scratch);
+            if (scratch.hasOffset() && scratch.includesGranularity(Field.SECOND)) {
+                return scratch.toEpochMilli();
+            }
+            cause = incomplete(scratch);
+        } catch (LeapSecondException e) {
+            if (e.isVerifiedValidLeapYearMonth()) {
+                return e.getNearestDateTime().toInstant().toEpochMilli();
+            }
+            cause = "names a leap second that there never was";
+        } catch (DateTimeException e) {
+            cause = "is not a valid time";
+        }
+        throw Problem.invalid(field + " " + quote(new String(text, offset, length)) + " " + cause
+                + "; send RFC 3339, such as 2027-01-05T12:00:03Z, or epoch milliseconds");
+    }
+
+    public static long epochMs(String field, long number) {
+        if (number < 0) {
+            throw Problem.invalid(field + " " + number + " is negative; send epoch milliseconds");
+        }
+        if (number < FIRST_EPOCH_MS) {
+            throw Problem.invalid(field + " " + number + " looks like epoch seconds; send epoch milliseconds");
+        }
+        if (number > LAST_EPOCH_MS) {
+            throw Problem.invalid(field + " looks like epoch microseconds or nanoseconds; send epoch milliseconds");
+        }
+        return number;
+    }
+
+    /** The day number of a period's name. */
+    public static int period(String field, String text) {
+        try {
+            return Math.toIntExact(LocalDate.parse(text).toEpochDay());
+        } catch (DateTimeException | ArithmeticException e) {
+            throw Problem.invalid(field + " must be a date such as 2027-01-05, not " + quote(text));
+        }
+    }
+
+    /** The constant whose name, in lower case, is the text. */
+    public static <E extends Enum<E>> E choice(String field, String text, Class<E> type) {
+        for (E constant : type.getEnumConstants()) {
+            if (nameOf(constant).equals(text)) {
+                return constant;
+            }
+        }
+        String names =
+                Arrays.stream(type.getEnumConstants()).map(Values::nameOf).collect(Collectors.joining(", "));
+        throw Problem.invalid(field + " must be one of " + names + ", not " + quote(text));
+    }
+
+    public static String nameOf(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** A client's text, short enough to repeat in a message. */
+    public static String quote(String text) {
+        return "'" + (text.length() <= MAX_QUOTED_CHARS ? text : text.substring(0, MAX_QUOTED_CHARS) + "...") + "'";
+    }
+
+    private static String incomplete(MutableDateTimeBuffer time) {
+        if (!time.includesGranularity(Field.MINUTE)) {
+            return "has no time of day and no offset";
+        }
+        return time.hasOffset() ? "has no seconds" : "has no offset (Z or +09:00), so its time zone is unknown";
+    }
+
+    private static long digits(char[] text, int offset, int length) {
+        long value = length == 0 ? NOT_DIGITS : 0;
+        for (int i = offset; i < offset + length; i++) {
+            int digit = text[i] - '0';
+            if (digit < 0 || digit > 9) {
+                return NOT_DIGITS;
+            }
+            boolean fits = value >= 0 && (value < Long.MAX_VALUE / 10 || value <= (Long.MAX_VALUE - digit) / 10);
+            value = fits ? value * 10 + digit : OVERFLOW;
+        }
+        return value;
+    }
+}

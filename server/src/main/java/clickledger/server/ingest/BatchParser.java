@@ -1,0 +1,167 @@
+package clickledger.server.ingest;
+
+import clickledger.server.http.Problem;
+import clickledger.server.http.Values;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamContext;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.base.ParserBase;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Reads a body's items into a {@link Batch}. One parser reads the whole body if it can. A parser can't go on after a
+ * syntax error, so then the body is read again, split into items that get a parser each.
+ */
+final class BatchParser {
+    private static final int MAX_DEPTH = 64;
+    /** Bounds the parser's own buffers. Unknown fields are skipped, and may be longer. */
+    private static final int MAX_VALUE_CHARS = 64 << 10;
+
+    static final JsonFactory JSON = JsonFactory.builder()
+            .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(MAX_DEPTH)
+                    .maxStringLength(MAX_VALUE_CHARS)
+                    .build())
+            .build();
+
+    private static final byte[] UTF8_BOM = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    private static final int MAX_MESSAGE_CHARS = 120;
+    private static final int GZIP_MAGIC = 0x1F8B;
+
+    private final byte[] body;
+    private final int start;
+    private final Batch<?> batch;
+
+    private BatchParser(byte[] body, Batch<?> batch) {
+        this.body = body;
+        this.batch = batch;
+        int bom = UTF8_BOM.length;
+        start = body.length >= bom && Arrays.equals(body, 0, bom, UTF8_BOM, 0, bom) ? bom : 0;
+    }
+
+    /** Throws a {@link Problem} if the body has too many items, or if they can't be told apart. */
+    static void parse(byte[] body, BodyFormat format, Batch<?> batch) {
+        requireUtf8(body);
+        BatchParser parser = new BatchParser(body, batch);
+        switch (format) {
+            case JSON -> parser.parseJson();
+            case NDJSON -> parser.parseLines();
+        }
+    }
+
+    private void parseJson() {
+        JsonParser json = open(start, body.length);
+        try (json) {
+            JsonToken first = json.nextToken();
+            if (first == JsonToken.START_ARRAY) {
+                while (json.nextToken() != JsonToken.END_ARRAY) {
+                    batch.add(batch.read(json));
+                }
+            } else if (first == JsonToken.START_OBJECT) {
+                batch.add(batch.read(json));
+            } else {
+                throw Problem.invalid("the body must be a JSON object or an array of them, but it is "
+                        + (first == null ? "empty" : FieldReader.kindOf(json)));
+            }
+            if (json.nextToken() != null) {
+                throw Problem.invalid("the body has more than one JSON value; put the items into an array, or send"
+                        + " one a line as Content-Type: application/x-ndjson");
+            }
+        } catch (JacksonException e) {
+            batch.clear();
+            if (!ItemBorders.ofArray(body, start, this::parseItem)) {
+                throw Problem.invalid(
+                        "the body is " + describe(e, json) + " (line " + ((ParserBase) json).getTokenLineNr() + ")");
+            }
+        }
+    }
+
+    private void parseLines() {
+        if (!parseSoundLines()) {
+            batch.clear();
+            ItemBorders.ofLines(body, start, this::parseItem);
+        }
+    }
+
+    /** Whether each line was blank or held exactly one JSON value. */
+    private boolean parseSoundLines() {
+        try (ParserBase json = (ParserBase) open(start, body.length)) {
+            int lastLine = 0;
+            while (json.nextToken() != null) {
+                int line = json.getTokenLineNr();
+                String fault = batch.read(json);
+                if (line == lastLine || json.getTokenLineNr() != line) {
+                    return false;
+                }
+                batch.add(fault);
+                lastLine = line;
+            }
+            return true;
+        } catch (JacksonException e) {
+            return false;
+        }
+    }
+
+    private void parseItem(int from, int to) {
+        batch.add(readAlone(from, to));
+    }
+
+    private @Nullable String readAlone(int from, int to) {
+        JsonParser json = open(from, to);
+        try (json) {
+            json.nextToken();
+            String fault = batch.read(json);
+            return json.nextToken() == null ? fault : "the item is followed by another value; send one item a line";
+        } catch (JacksonException e) {
+            return "the item is " + describe(e, json);
+        }
+    }
+
+    private JsonParser open(int from, int to) {
+        return JSON.createParser(ObjectReadContext.empty(), body, from, to - from);
+    }
+
+    private static String describe(JacksonException failure, JsonParser json) {
+        String cause;
+        if (failure instanceof UnexpectedEndOfInputException) {
+            cause = "it ends early";
+        } else if (failure instanceof StreamConstraintsException) {
+            cause = json.streamReadContext().getNestingDepth() >= MAX_DEPTH
+                    ? "it is nested more than " + MAX_DEPTH + " deep"
+                    : "a name or a value is far too long";
+        } else {
+            String message = failure.getOriginalMessage();
+            cause = message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS));
+        }
+        String field = outermostField(json.streamReadContext());
+        return "not valid JSON" + (field == null ? "" : " at or after " + Values.quote(field)) + ": " + cause;
+    }
+
+    private static @Nullable String outermostField(TokenStreamContext innermost) {
+        String field = null;
+        for (TokenStreamContext level = innermost; level != null; level = level.getParent()) {
+            field = level.hasCurrentName() ? level.currentName() : field;
+        }
+        return field;
+    }
+
+    /** Names the two mistakes that would otherwise show as a strange character. */
+    private static void requireUtf8(byte[] body) {
+        int first = body.length < 2 ? -1 : (body[0] & 0xFF) << 8 | (body[1] & 0xFF);
+        if (first == 0xFFFE || first == 0xFEFF) {
+            throw Problem.invalid("the body is UTF-16; send UTF-8, or add charset=utf-16 to Content-Type");
+        }
+        if (first == GZIP_MAGIC) {
+            throw Problem.invalid("the body is gzip; add the header Content-Encoding: gzip");
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package clickledger.server.ingest;
+
+import clickledger.core.clicks.ItemStatus;
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.Stored;
+import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptRows;
+import clickledger.server.ingest.WriteAnswer.ItemResult;
+import java.util.List;
+
+/** Attempts as packed rows. */
+final class ClickPart extends Part {
+    private final ByteWriter rows;
+
+    ClickPart(int expectedBytes) {
+        rows = new ByteWriter(expectedBytes);
+    }
+
+    static StoreAttempts join(List<ClickPart> parts) {
+        int bytes = 0;
+        int count = 0;
+        for (ClickPart part : parts) {
+            bytes += part.bytes();
+            count += part.items();
+        }
+        ByteWriter joined = new ByteWriter(bytes);
+        for (ClickPart part : parts) {
+            joined.write(part.rows.array(), 0, part.bytes());
+        }
+        return new StoreAttempts(joined.array(), count);
+    }
+
+    /** Where to append the row of the item with that index. */
+    ByteWriter rowsFor(int index) {
+        addIndex(index);
+        return rows;
+    }
+
+    @Override
+    int bytes() {
+        return rows.size();
+    }
+
+    @Override
+    void explain(Stored stored, int first, List<ItemResult> results) {
+        AttemptRows row = new AttemptRows(rows.array(), 0, rows.size());
+        int rowsRead = 0;
+        for (int item = 0; item < items(); item++) {
+            ItemStatus status = stored.status(first + item);
+            if (status == ItemStatus.TOO_OLD || status == ItemStatus.IN_FUTURE) {
+                for (; rowsRead <= item; rowsRead++) {
+                    row.next();
+                }
+                results.add(ItemResult.untimely(indexOf(item), row.eventTimeMs(), stored.stampMs()));
+            } else if (status != ItemStatus.ACCEPTED) {
+                results.add(ItemResult.stored(indexOf(item), status));
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package clickledger.server.ingest;
+
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickIds;
+import clickledger.core.model.Partitions;
+import java.util.List;
+import tools.jackson.core.JsonParser;
+
+/** Reads clicks straight into packed rows, with no object for each. */
+final class ClickReader extends ItemReader<ClickPart> {
+    private static final Fields FIELDS =
+            Fields.of(List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros"), List.of("source"));
+    private static final int CLICK_ID = 0;
+    private static final int ADVERTISER_ID = 1;
+    private static final int AD_ID = 2;
+    private static final int EVENT_TIME = 3;
+    private static final int COST_MICROS = 4;
+    private static final int SOURCE = 5;
+    private static final int MAX_SOURCE_CHARACTERS = 128;
+
+    private final byte[] clickId = new byte[ClickIds.MAX_LENGTH];
+    private final byte[] source = new byte[MAX_SOURCE_CHARACTERS * FieldReader.MAX_UTF8_BYTES_PER_CHARACTER];
+    private int clickIdLength;
+    private int sourceLength;
+    private long advertiserId;
+    private long adId;
+    private long eventTimeMs;
+    private long costMicros;
+
+    ClickReader() {
+        super(FIELDS);
+    }
+
+    @Override
+    void readField(int field, String name, JsonParser json, FieldReader values) {
+        switch (field) {
+            case CLICK_ID -> clickIdLength = values.clickId(name, json, clickId);
+            case ADVERTISER_ID -> advertiserId = values.id(name, json);
+            case AD_ID -> adId = values.id(name, json);
+            case EVENT_TIME -> eventTimeMs = values.timeMs(name, json);
+            case COST_MICROS -> costMicros = values.costMicros(name, json);
+            default -> sourceLength = values.utf8(name, json, MAX_SOURCE_CHARACTERS, source);
+        }
+    }
+
+    @Override
+    int partition() {
+        return Partitions.ofClickId(clickId, 0, clickIdLength);
+    }
+
+    @Override
+    ClickPart newPart(int expectedBytes) {
+        return new ClickPart(expectedBytes);
+    }
+
+    @Override
+    void addTo(ClickPart part, int index) {
+        AttemptRows.append(
+                part.rowsFor(index),
+                clickId,
+                clickIdLength,
+                advertiserId,
+                adId,
+                eventTimeMs,
+                costMicros,
+                source,
+                has(SOURCE) ? sourceLength : AttemptRows.NO_SOURCE);
+    }
+}

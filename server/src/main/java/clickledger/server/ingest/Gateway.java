@@ -1,0 +1,76 @@
+package clickledger.server.ingest;
+
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.Shards;
+import clickledger.core.tokens.Role;
+import clickledger.server.http.Id;
+import clickledger.server.http.Reply;
+import clickledger.server.http.Route;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that take clicks and verdicts. */
+public final class Gateway {
+    private static final int MAX_BODY_BYTES = 16 << 20;
+    /** What a node may have under way to one shard: a few tenths of a second at full speed. */
+    private static final int MAX_CLICKS_PER_SHARD = 1 << 17;
+
+    private static final int MAX_VERDICTS_PER_SHARD = 1 << 15;
+
+    private final Intake<ClickPart> clicks;
+    private final Intake<VerdictPart> verdicts;
+    private final ItemCounts clickCounts;
+    private final ItemCounts verdictCounts;
+
+    /** What {@link ClickReader} takes, for the API description. */
+    record ClickItem(
+            String clickId,
+            Id advertiserId,
+            Id adId,
+            Instant eventTime,
+            long costMicros,
+            @Nullable String source) {}
+
+    /** What {@link VerdictReader} takes, for the API description. */
+    record VerdictItem(
+            String verdictId,
+            String clickId,
+            Verdict.Action action,
+            @Nullable String reason,
+            @Nullable Instant eventTime) {}
+
+    public Gateway(ClusterSpec spec, Shards shards, PrometheusRegistry metrics) {
+        clicks = new Intake<>(spec, shards, ClickPart::join, MAX_CLICKS_PER_SHARD, false);
+        verdicts = new Intake<>(spec, shards, VerdictPart::join, MAX_VERDICTS_PER_SHARD, true);
+        clickCounts = new ItemCounts(metrics, "attempts", clicks::unansweredItems);
+        verdictCounts = new ItemCounts(metrics, "verdicts", verdicts::unansweredItems);
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.post("/v1/clicks", "Store clicks")
+                        .allow(Role.INGEST)
+                        .takesBatchesOf(ClickItem.class, MAX_BODY_BYTES, clicks::admit)
+                        .to(
+                                WriteAnswer.class,
+                                call -> clicks.take(call, new ClickReader())
+                                        .thenApply(answer -> reply(answer, clickCounts))),
+                Route.post("/v1/verdicts", "Void clicks, or retract voids")
+                        .allow(Role.FRAUD)
+                        .takesBatchesOf(VerdictItem.class, MAX_BODY_BYTES, verdicts::admit)
+                        .to(
+                                WriteAnswer.class,
+                                call -> verdicts.take(
+                                                call,
+                                                new VerdictReader(call.caller().name()))
+                                        .thenApply(answer -> reply(answer, verdictCounts))));
+    }
+
+    private static Reply reply(WriteAnswer answer, ItemCounts counts) {
+        counts.add(answer);
+        return Reply.json(answer.httpStatus(), answer);
+    }
+}

@@ -1,0 +1,76 @@
+package clickledger.server.ingest;
+
+import clickledger.core.clicks.Stored;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
+import clickledger.server.http.Call;
+import clickledger.server.http.Problem;
+import clickledger.server.ingest.WriteAnswer.ItemResult;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The way of one kind of item from a request's body to the click shards, and of the results back. */
+final class Intake<P extends Part> {
+    private final List<ShardQueue<P>> queues;
+    private final boolean countsPending;
+
+    Intake(
+            ClusterSpec spec,
+            Shards shards,
+            Function<List<P>, Request<Stored>> join,
+            int maxItemsPerShard,
+            boolean countsPending) {
+        this.countsPending = countsPending;
+        queues = spec.shards(ShardId.Kind.CLICK).stream()
+                .map(shard -> new ShardQueue<>(shards, shard, join, maxItemsPerShard))
+                .toList();
+    }
+
+    /**
+     * Refuses a request whole, before any work is spent on it, while a shard is working as fast as it can. A shard
+     * that is failing costs only its own items, so that the others go on.
+     */
+    void admit() {
+        boolean allFull = true;
+        for (ShardQueue<P> queue : queues) {
+            boolean full = queue.isFull();
+            if (full && !queue.isStalled()) {
+                throw Problem.overloaded("the cluster is at its capacity; nothing was stored, so send it again");
+            }
+            allFull &= full;
+        }
+        if (allFull) {
+            throw Problem.unavailable("no click shard is answering; nothing was stored, so send it again");
+        }
+    }
+
+    CompletableFuture<WriteAnswer> take(Call call, ItemReader<P> reader) {
+        String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
+        BodyFormat format = BodyFormat.of(contentType);
+        Batch<P> batch = new Batch<>(reader, queues.size(), call.body().length);
+        BatchParser.parse(BodyFormat.toUtf8(call.body(), contentType), format, batch);
+
+        CompletableFuture<List<ItemResult>> results =
+                CompletableFuture.completedFuture(new ArrayList<>(batch.invalid()));
+        for (Batch.Routed<P> routed : batch.parts()) {
+            results = results.thenCombine(routed.part().outcome(), Intake::append);
+            queues.get(routed.shard()).add(routed.part(), call.loop());
+        }
+        int items = batch.items();
+        return results.thenApply(all -> WriteAnswer.of(items, all, countsPending));
+    }
+
+    int unansweredItems() {
+        return queues.stream().mapToInt(ShardQueue::unansweredItems).sum();
+    }
+
+    private static List<ItemResult> append(List<ItemResult> all, List<ItemResult> more) {
+        all.addAll(more);
+        return all;
+    }
+}

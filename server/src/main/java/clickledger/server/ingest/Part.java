@@ -1,0 +1,50 @@
+package clickledger.server.ingest;
+
+import clickledger.core.clicks.Stored;
+import clickledger.core.replica.Refusal;
+import clickledger.server.ingest.WriteAnswer.ItemResult;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The items of one HTTP request that go to one click shard. They are stored together, in order, or not at all. */
+abstract class Part {
+    private final IntArrayList indexes = new IntArrayList();
+    private final CompletableFuture<List<ItemResult>> outcome = new CompletableFuture<>();
+
+    abstract int bytes();
+
+    /** Adds a result for each item that was not simply accepted. The part's statuses start at {@code first}. */
+    abstract void explain(Stored stored, int first, List<ItemResult> results);
+
+    final int items() {
+        return indexes.size();
+    }
+
+    /** The results of the items that were not accepted. It never fails. */
+    final CompletableFuture<List<ItemResult>> outcome() {
+        return outcome;
+    }
+
+    final void stored(Stored stored, int first) {
+        List<ItemResult> results = new ArrayList<>();
+        explain(stored, first, results);
+        outcome.complete(results);
+    }
+
+    final void refused(Refusal refusal) {
+        outcome.complete(indexes.intStream()
+                .mapToObj(index -> ItemResult.retry(index, refusal))
+                .toList());
+    }
+
+    final void addIndex(int index) {
+        indexes.add(index);
+    }
+
+    /** The position in the request of this part's item. */
+    final int indexOf(int item) {
+        return indexes.getInt(item);
+    }
+}

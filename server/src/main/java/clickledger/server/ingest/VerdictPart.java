@@ -1,0 +1,48 @@
+package clickledger.server.ingest;
+
+import clickledger.core.clicks.ItemStatus;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.Stored;
+import clickledger.core.model.Verdict;
+import clickledger.server.ingest.WriteAnswer.ItemResult;
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Verdicts, and an estimate of their size on the wire that is never too low. */
+final class VerdictPart extends Part {
+    private static final int FRAMING_BYTES = 96;
+
+    private final List<Verdict> verdicts = new ArrayList<>();
+    private int bytes;
+
+    static StoreVerdicts join(List<VerdictPart> parts) {
+        return new StoreVerdicts(
+                parts.stream().flatMap(part -> part.verdicts.stream()).toList());
+    }
+
+    void add(int index, Verdict verdict) {
+        addIndex(index);
+        verdicts.add(verdict);
+        bytes += FRAMING_BYTES
+                + ByteBufUtil.utf8MaxBytes(verdict.verdictId())
+                + verdict.clickId().length()
+                + (verdict.reason() == null ? 0 : ByteBufUtil.utf8MaxBytes(verdict.reason()))
+                + verdict.author().length();
+    }
+
+    @Override
+    int bytes() {
+        return bytes;
+    }
+
+    @Override
+    void explain(Stored stored, int first, List<ItemResult> results) {
+        for (int item = 0; item < items(); item++) {
+            ItemStatus status = stored.status(first + item);
+            if (status != ItemStatus.ACCEPTED) {
+                results.add(ItemResult.stored(indexOf(item), status));
+            }
+        }
+    }
+}

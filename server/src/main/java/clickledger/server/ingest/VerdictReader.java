@@ -1,0 +1,77 @@
+package clickledger.server.ingest;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import clickledger.core.model.ClickIds;
+import clickledger.core.model.Partitions;
+import clickledger.core.model.Verdict;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Values;
+import java.util.List;
+import tools.jackson.core.JsonParser;
+
+/** Reads the verdicts of one author. */
+final class VerdictReader extends ItemReader<VerdictPart> {
+    private static final Fields FIELDS =
+            Fields.of(List.of("verdict_id", "click_id", "action"), List.of("reason", "event_time"));
+    private static final int VERDICT_ID = 0;
+    private static final int CLICK_ID = 1;
+    private static final int ACTION = 2;
+    private static final int REASON = 3;
+    private static final int EVENT_TIME = 4;
+    private static final int MAX_ID_CHARACTERS = 128;
+    private static final int MAX_REASON_CHARACTERS = 1_024;
+
+    private final String author;
+    private final byte[] clickId = new byte[ClickIds.MAX_LENGTH];
+    private int clickIdLength;
+    private String verdictId = "";
+    private Verdict.Action action = Verdict.Action.VOID;
+    private String reason = "";
+    private long eventTimeMs;
+
+    VerdictReader(String author) {
+        super(FIELDS);
+        this.author = author;
+    }
+
+    @Override
+    void readField(int field, String name, JsonParser json, FieldReader values) {
+        switch (field) {
+            case VERDICT_ID -> {
+                verdictId = values.text(name, json, MAX_ID_CHARACTERS);
+                if (verdictId.isEmpty()) {
+                    throw Problem.invalid(name + " is empty");
+                }
+            }
+            case CLICK_ID -> clickIdLength = values.clickId(name, json, clickId);
+            case ACTION ->
+                action = Values.choice(name, values.text(name, json, MAX_ID_CHARACTERS), Verdict.Action.class);
+            case REASON -> reason = values.text(name, json, MAX_REASON_CHARACTERS);
+            default -> eventTimeMs = values.timeMs(name, json);
+        }
+    }
+
+    @Override
+    int partition() {
+        return Partitions.ofClickId(clickId, 0, clickIdLength);
+    }
+
+    @Override
+    VerdictPart newPart(int expectedBytes) {
+        return new VerdictPart();
+    }
+
+    @Override
+    void addTo(VerdictPart part, int index) {
+        part.add(
+                index,
+                new Verdict(
+                        verdictId,
+                        new String(clickId, 0, clickIdLength, US_ASCII),
+                        action,
+                        has(REASON) ? reason : null,
+                        has(EVENT_TIME) ? eventTimeMs : null,
+                        author));
+    }
+}

@@ -1,0 +1,128 @@
+package clickledger.server.ingest;
+
+import clickledger.core.clicks.ItemStatus;
+import clickledger.core.replica.Refusal;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of a request's items.
+ *
+ * @param pending for verdicts only
+ * @param results every item that was not accepted, in order
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record WriteAnswer(
+        int accepted, int duplicate, @Nullable Integer pending, int rejected, int retry, List<ItemResult> results) {
+
+    /** What became of an item that was not accepted. */
+    public enum Status {
+        DUPLICATE,
+        PENDING,
+        REJECTED,
+        RETRY
+    }
+
+    /** Why an item was rejected, or is to be sent again. */
+    public enum Code {
+        INVALID,
+        TOO_OLD,
+        IN_FUTURE,
+        OVERLOADED,
+        UNAVAILABLE,
+        UNKNOWN
+    }
+
+    /** One item, by its position from 0. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record ItemResult(
+            int index,
+            Status status,
+            @Nullable Code code,
+            @Nullable String detail) {
+
+        static ItemResult stored(int index, ItemStatus status) {
+            return switch (status) {
+                case DUPLICATE -> new ItemResult(index, Status.DUPLICATE, null, null);
+                case PENDING -> new ItemResult(index, Status.PENDING, null, null);
+                default -> throw new IllegalArgumentException("an item that is " + status + " has no such result");
+            };
+        }
+
+        static ItemResult invalid(int index, String detail) {
+            return new ItemResult(index, Status.REJECTED, Code.INVALID, detail);
+        }
+
+        static ItemResult untimely(int index, long eventTimeMs, long stampMs) {
+            String distance = inWords(Duration.ofMillis(Math.abs(stampMs - eventTimeMs)));
+            return eventTimeMs < stampMs
+                    ? new ItemResult(
+                            index,
+                            Status.REJECTED,
+                            Code.TOO_OLD,
+                            "event_time is " + distance + " old; the limit is 24 h")
+                    : new ItemResult(
+                            index,
+                            Status.REJECTED,
+                            Code.IN_FUTURE,
+                            "event_time is " + distance + " ahead of the cluster time, " + Instant.ofEpochMilli(stampMs)
+                                    + "; the limit is 5 min");
+        }
+
+        static ItemResult retry(int index, Refusal refusal) {
+            Code code = switch (refusal.code()) {
+                case OVERLOADED -> Code.OVERLOADED;
+                case UNAVAILABLE, NOT_LEADER -> Code.UNAVAILABLE;
+                // Any other refusal makes no promise that nothing was stored.
+                case UNKNOWN, INVALID, NOT_FOUND, CONFLICT -> Code.UNKNOWN;
+            };
+            return new ItemResult(index, Status.RETRY, code, refusal.getMessage());
+        }
+
+        private static String inWords(Duration span) {
+            long[] amounts = {span.toHours(), span.toMinutesPart(), span.toSecondsPart(), span.toMillisPart()};
+            String[] units = {" h", " min", " s", " ms"};
+            StringJoiner words = new StringJoiner(" ");
+            for (int i = 0; i < amounts.length; i++) {
+                if (amounts[i] != 0) {
+                    words.add(amounts[i] + units[i]);
+                }
+            }
+            return words.toString();
+        }
+    }
+
+    /** Sorts the results in place. */
+    static WriteAnswer of(int items, List<ItemResult> results, boolean countsPending) {
+        results.sort(Comparator.comparingInt(ItemResult::index));
+        int duplicate = 0;
+        int pending = 0;
+        int rejected = 0;
+        int retry = 0;
+        for (ItemResult result : results) {
+            switch (result.status()) {
+                case DUPLICATE -> duplicate++;
+                case PENDING -> pending++;
+                case REJECTED -> rejected++;
+                case RETRY -> retry++;
+            }
+        }
+        return new WriteAnswer(
+                items - results.size(), duplicate, countsPending ? pending : null, rejected, retry, results);
+    }
+
+    /** 200 only if a client that reads nothing else loses nothing. */
+    int httpStatus() {
+        if (retry > 0) {
+            boolean failing = results.stream()
+                    .anyMatch(result -> result.code() == Code.UNAVAILABLE || result.code() == Code.UNKNOWN);
+            return failing ? 503 : 429;
+        }
+        return rejected > 0 ? 422 : 200;
+    }
+}

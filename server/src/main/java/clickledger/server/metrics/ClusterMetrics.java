@@ -1,0 +1,138 @@
+package clickledger.server.metrics;
+
+import clickledger.cluster.host.ReplicaReport;
+import clickledger.cluster.net.Peers;
+import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.periods.GetClusterTime;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.server.api.NodeServices;
+import clickledger.server.api.Seals;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a node reports of its peers and its own replicas. Only its leader reports a ledger shard, and only the control
+ * shard's leader the time and the seals. A replica that doesn't answer is left out.
+ */
+final class ClusterMetrics {
+    private static final long TIMEOUT_MS = 1_000;
+
+    private final NodeServices node;
+    private final Seals seals;
+    private final Samples samples = new Samples();
+
+    private ClusterMetrics(NodeServices node, Seals seals) {
+        this.node = node;
+        this.seals = seals;
+    }
+
+    static CompletableFuture<Samples> gather(NodeServices node, Seals seals) {
+        ClusterMetrics metrics = new ClusterMetrics(node, seals);
+        List<CompletableFuture<?>> asked = new ArrayList<>();
+        for (Peers.NodeView view : node.nodes().get()) {
+            metrics.peer(view);
+            if (view.member().id() == node.self()) {
+                view.replicas().forEach(replica -> asked.add(metrics.replica(replica)));
+            }
+        }
+        return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> metrics.samples);
+    }
+
+    private void peer(Peers.NodeView view) {
+        Labels peer = Labels.of("node", Integer.toString(view.member().id()));
+        samples.gauge("node_up", "Whether the node answers this one.", peer, flag(view.state() != Peers.State.DOWN));
+        samples.gauge(
+                "node_ready", "Whether all the node's replicas serve.", peer, flag(view.state() == Peers.State.READY));
+    }
+
+    private CompletableFuture<?> replica(ReplicaReport replica) {
+        ShardId id = replica.shard();
+        Labels shard = Labels.of("shard", id.toString());
+        samples.gauge("replica_serving", "0 while it starts or catches up.", shard, flag(replica.serving()));
+        samples.gauge("replica_leading", "Whether it leads its shard.", shard, flag(replica.leading()));
+        samples.gauge("replica_term", "Its Raft term, which rises with each election.", shard, replica.term());
+        samples.gauge("replica_applied_index", "Its last applied log entry.", shard, replica.appliedIndex());
+        samples.gauge(
+                "replica_voters",
+                "The voters of its shard.",
+                shard,
+                replica.voters().size());
+        if (id.kind() != ShardId.Kind.CLICK && !replica.leading()) {
+            return CompletableFuture.completedFuture(samples);
+        }
+        return switch (id.kind()) {
+            case CLICK -> askHere(id, new ReadClickStatus()).thenAccept(status -> clicks(shard, status));
+            case LEDGER -> askHere(id, new CountReads.ReadStatus()).thenAccept(status -> ledger(shard, status));
+            case CONTROL -> control();
+        };
+    }
+
+    private void clicks(Labels shard, ClickShardStatus status) {
+        ClickShardStatus.Counters counted = status.counters();
+        samples.counter("shard_attempts", "Stored attempts.", shard, counted.attempts());
+        samples.counter("shard_clicks", "Attempts that were counted.", shard, counted.clicks());
+        samples.counter("shard_duplicates", "Attempts that were duplicates.", shard, counted.duplicates());
+        samples.counter("shard_invalid_attempts", "Attempts that were too old or early.", shard, counted.invalid());
+        samples.counter("shard_late_clicks", "Clicks that were late.", shard, counted.late());
+        samples.counter("shard_salted_clicks", "Clicks sent inside a partial count.", shard, counted.salted());
+        samples.counter("shard_verdicts", "Stored verdicts.", shard, counted.verdicts());
+        samples.counter("shard_voided_clicks", "Clicks that turned void.", shard, counted.voided());
+        samples.counter("shard_reinstated_clicks", "Void clicks that count again.", shard, counted.reinstated());
+        samples.counter("shard_delta_rows", "Rows sent to ledger shards.", shard, counted.deltaRows());
+        samples.counter("shard_refused_items", "Items refused as overloaded.", shard, status.refusedItems());
+        samples.gauge("shard_stamp_timestamp_seconds", "The latest stamp.", shard, seconds(status.stampMs()));
+        samples.gauge(
+                "shard_hot_ads",
+                "Ads that are salted now.",
+                shard,
+                status.hotAds().size());
+        samples.gauge("shard_outbox_bytes", "Batches that a ledger shard still lacks.", shard, status.outboxBytes());
+        samples.gauge("shard_queued_bytes", "Admitted and not yet proposed.", shard, status.queuedBytes());
+        samples.gauge(
+                "shard_checkpoint_duration_seconds",
+                "How long the latest checkpoint took.",
+                shard,
+                seconds(status.lastCheckpointMs()));
+    }
+
+    private void ledger(Labels shard, CountReads.Status status) {
+        samples.gauge("ledger_watermark_timestamp_seconds", "The watermark.", shard, seconds(status.watermarkMs()));
+        samples.counter("ledger_entries", "Published entries.", shard, status.entries());
+        samples.counter("ledger_publishes", "Publishes that had entries.", shard, status.publishes());
+        samples.counter("ledger_applied_delta_bytes", "Deltas received.", shard, status.appliedDeltaBytes());
+        samples.gauge("ledger_pending_bytes", "Deltas that wait for the next publish.", shard, status.pendingBytes());
+        samples.gauge("ledger_runs", "Files of entries.", shard, status.runs());
+        samples.gauge("ledger_stored_bytes", "The size of those files.", shard, status.storedBytes());
+    }
+
+    private CompletableFuture<?> control() {
+        return askHere(ShardId.CONTROL, new GetClusterTime())
+                .thenAcceptBoth(seals.oldestUnsealed(TIMEOUT_MS), (time, period) -> {
+                    long cutMs = node.spec().calendar().cutMs(period.period());
+                    samples.gauge("time_timestamp_seconds", "The cluster time.", Labels.EMPTY, seconds(time.nowMs()));
+                    samples.gauge(
+                            "seal_delay_seconds",
+                            "How long the oldest unsealed period is past its cut; 0 before it.",
+                            Labels.EMPTY,
+                            seconds(Math.max(0, time.nowMs() - cutMs)));
+                });
+    }
+
+    private <R> CompletableFuture<R> askHere(ShardId shard, Request<R> request) {
+        return node.shards().callReplica(node.self(), shard, request, TIMEOUT_MS);
+    }
+
+    private static int flag(boolean value) {
+        return value ? 1 : 0;
+    }
+
+    private static double seconds(long ms) {
+        return ms / 1000.0;
+    }
+}
