@@ -34,7 +34,7 @@ public final class HttpApi implements AutoCloseable {
         metrics.watch(server);
     }
 
-    /** @param moreRoutes those that need more of the node than {@link NodeServices} has */
+    /** Starts with limits that fit the heap. {@code moreRoutes} are those that need more than {@link NodeServices}. */
     public static HttpApi start(
             InetSocketAddress address,
             @Nullable SslContext tls,
