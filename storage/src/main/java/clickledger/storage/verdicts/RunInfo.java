@@ -12,7 +12,8 @@ record RunInfo(FileRef file, Span span, long items, int buckets, long directoryA
 
     /** The consecutive generations that a run holds, and the stamps of their first and last puts. */
     record Span(long first, long last, long oldestMs, long newestMs) {
-        static final String PREFIX = "verdicts-";
+        /** Every file with this prefix is the store's to delete, so no archive file may have it. */
+        static final String PREFIX = "histories-";
 
         String fileName() {
             return PREFIX + first + "-" + last + ".run";

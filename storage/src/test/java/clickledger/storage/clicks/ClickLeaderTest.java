@@ -1,0 +1,181 @@
+package clickledger.storage.clicks;
+
+import static clickledger.core.clicks.ItemStatus.ACCEPTED;
+import static clickledger.storage.clicks.LoneShard.START_MS;
+import static clickledger.storage.clicks.Samples.click;
+import static clickledger.storage.clicks.Samples.coldClicks;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.AdvanceClock;
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.Stored;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Stamps, ticks, refusals and delivery, on the real clock. */
+class ClickLeaderTest {
+    private static final long MAX_OUTBOX_BYTES = 1 << 20;
+
+    private final LoneShard shard =
+            new LoneShard(LoneShard.spec(false, "UTC", ClusterSpec.Salting.HOT, 20_000), MAX_OUTBOX_BYTES);
+    private final RecordingLedger ledger = shard.ledgers.getFirst();
+    private final StoreAttempts oneClick = LoneShard.request(List.of(click("c1", START_MS)));
+
+    @Test
+    void anIdIsNotClaimedByAWriteThatFailed() {
+        shard.proposalResult = CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNKNOWN, "the log failed"));
+        assertThat(refusalOf(shard.send(oneClick))).isEqualTo(Refusal.Code.UNKNOWN);
+        shard.proposalResult = null;
+        assertThat(shard.call(oneClick).status(0)).isEqualTo(ACCEPTED);
+        assertThat(shard.netClicks()).isOne();
+    }
+
+    @Test
+    void requestsThatWaitShareOneEntry() {
+        shard.call(oneClick);
+        int entries = shard.log.size();
+        Stream.generate(() -> shard.send(oneClick)).limit(100).toList().forEach(shard::await);
+        assertThat(shard.log).hasSize(entries + 1);
+    }
+
+    @Test
+    void aStampNeverGoesBackWithTheClock() {
+        shard.wallClockMs = OptionalLong.of(START_MS + 5000);
+        shard.call(oneClick);
+        shard.restart();
+        shard.wallClockMs = OptionalLong.of(START_MS);
+        assertThat(shard.call(oneClick).stampMs()).isEqualTo(START_MS + 5000);
+    }
+
+    @Test
+    void aLeaderWithNoTrustedClockStampsNothing() {
+        shard.wallClockMs = OptionalLong.empty();
+        assertThat(refusalOf(shard.send(oneClick))).isEqualTo(Refusal.Code.NOT_LEADER);
+        shard.settle();
+        assertThat(shard.log).isEmpty();
+    }
+
+    @Test
+    void theRealClockCannotBeAdvanced() {
+        assertThat(refusalOf(shard.send(new AdvanceClock(START_MS + 1)))).isEqualTo(Refusal.Code.CONFLICT);
+    }
+
+    @Test
+    void anIdleShardMovesEveryWatermarkAndTrimsItsLog() {
+        shard.wallClockMs = OptionalLong.of(START_MS + 1000);
+        shard.loop().run(601_000);
+        assertThat(shard.ledgers)
+                .allSatisfy(
+                        each -> assertThat(each.batches.getLast().throughMs()).isEqualTo(START_MS + 1000));
+        assertThat(shard.checkpoint.index()).isGreaterThan(1000);
+    }
+
+    @Test
+    void aCutClosesTheBatchBeforeTheEntryThatReachesIt() {
+        long cutMs = shard.spec().calendar().cutMs(shard.spec().calendar().periodOf(START_MS));
+        shard.wallClockMs = OptionalLong.of(cutMs - 1);
+        shard.store(click("before", START_MS));
+        shard.wallClockMs = OptionalLong.of(cutMs);
+        shard.store(click("after", START_MS));
+        shard.settle();
+        DeltaBatch atCut = ledger.batches.stream()
+                .filter(batch -> batch.throughMs() >= cutMs)
+                .findFirst()
+                .orElseThrow();
+        assertThat(atCut.endPosition()).isOne();
+        assertThat(shard.files().list())
+                .filteredOn(name -> name.endsWith(".parquet"))
+                .hasSize(2);
+    }
+
+    @Test
+    void losingTheLeadRefusesWhatWasQueuedAsCertainlyNotStored() {
+        shard.proposalResult = new CompletableFuture<>();
+        CompletableFuture<Stored> inFlight = shard.send(oneClick);
+        CompletableFuture<Stored> queued = shard.send(oneClick);
+        shard.lead(false);
+        shard.proposalResult.completeExceptionally(new Refusal(Refusal.Code.UNKNOWN, "another node leads"));
+        assertThat(refusalOf(inFlight)).isEqualTo(Refusal.Code.UNKNOWN);
+        assertThat(refusalOf(queued)).isEqualTo(Refusal.Code.NOT_LEADER);
+        assertThat(refusalOf(shard.send(oneClick))).isEqualTo(Refusal.Code.NOT_LEADER);
+    }
+
+    @Test
+    void aStalledLogRefusesWritesOnceTheQueueIsFull() {
+        shard.proposalResult = new CompletableFuture<>();
+        StoreAttempts large = LoneShard.request(List.of(coldClicks("c", 10_000)));
+        List<CompletableFuture<Stored>> answers = new ArrayList<>();
+        Stream.generate(() -> shard.send(large)).limit(100).forEach(answers::add);
+        assertThat(answers.getFirst()).isNotDone();
+        assertThat(refusalOf(answers.getLast())).isEqualTo(Refusal.Code.OVERLOADED);
+        assertThat(shard.status().queuedBytes()).isLessThan(9 << 20);
+    }
+
+    @Test
+    void aStalledLogRefusesWritesOnceTheOldestHasWaitedLong() {
+        shard.proposalResult = new CompletableFuture<>();
+        shard.send(oneClick);
+        shard.loop().run(2000);
+        assertThat(refusalOf(shard.send(oneClick))).isEqualTo(Refusal.Code.OVERLOADED);
+    }
+
+    @Test
+    void aLowDiskRefusesClicksAndTicksGoOn() {
+        shard.diskLow = true;
+        shard.wallClockMs = OptionalLong.of(START_MS + 7);
+        assertThat(refusalOf(shard.send(oneClick))).isEqualTo(Refusal.Code.OVERLOADED);
+        shard.settle();
+        assertThat(ledger.batches.getLast().throughMs()).isEqualTo(START_MS + 7);
+    }
+
+    @Test
+    void batchesWaitOnDiskForALedgerShardThatIsAwayUpToTheBound() {
+        ledger.away = true;
+        int stored = 0;
+        for (; shard.status().outboxBytes() < MAX_OUTBOX_BYTES; stored += 10_000) {
+            assertThat(shard.store(coldClicks(stored + "-", 10_000))).containsOnly(ACCEPTED);
+            shard.settle();
+        }
+        assertThat(refusalOf(shard.send(oneClick))).isEqualTo(Refusal.Code.OVERLOADED);
+        assertThat(shard.files().list()).anyMatch(name -> name.startsWith("outbox-0-"));
+        assertThat(shard.ledgers.getLast().netClicks()).isPositive();
+
+        shard.restart();
+        ledger.away = false;
+
+        assertThat(shard.netClicks()).isEqualTo(stored);
+        assertThat(shard.call(oneClick).status(0)).isEqualTo(ACCEPTED);
+        shard.loop().run(601_000);
+        assertThat(shard.files().list()).noneMatch(name -> name.startsWith("outbox-"));
+    }
+
+    @Test
+    void clicksAreConfirmedWhileACheckpointIsStalled() {
+        shard.loop().holdBackground(true);
+        Attempt[] first = coldClicks("a", 20_000);
+        shard.store(first);
+        assertThat(shard.store(coldClicks("b", 20_000))).containsOnly(ACCEPTED);
+        assertThat(shard.store(first)).doesNotContain(ACCEPTED);
+        assertThat(shard.checkpoint).isNull();
+
+        shard.loop().holdBackground(false);
+        shard.settle();
+        shard.restart();
+
+        assertThat(shard.checkpoint).isNotNull();
+        assertThat(shard.store(first)).doesNotContain(ACCEPTED);
+        assertThat(shard.netClicks()).isEqualTo(40_000);
+    }
+
+    private Refusal.Code refusalOf(CompletableFuture<?> answer) {
+        return Refusal.of(shard.await(answer.handle((_, failure) -> failure))).code();
+    }
+}

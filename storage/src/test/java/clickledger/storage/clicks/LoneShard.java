@@ -1,0 +1,272 @@
+package clickledger.storage.clicks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.AdvanceClock;
+import clickledger.core.clicks.ClickShard;
+import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.clicks.ItemStatus;
+import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.Stored;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
+import clickledger.storage.archive.ParquetArchive;
+import clickledger.storage.ids.SegmentedIdIndex;
+import clickledger.storage.verdicts.RunVerdictStore;
+import clickledger.testkit.ManualLoop;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** A click shard of one replica on the real storage code, with its log in a list and two recording ledger shards. */
+final class LoneShard implements ReplicaContext, Shards {
+    static final long START_MS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
+    static final long GRACE_MS = 22_500_000;
+
+    final List<RecordingLedger> ledgers = List.of(new RecordingLedger(), new RecordingLedger());
+    final List<byte[]> log = new ArrayList<>();
+
+    OptionalLong wallClockMs = OptionalLong.of(START_MS);
+    boolean diskLow;
+
+    /** While set, proposals get this in place of an outcome and are not stored. */
+    CompletableFuture<Object> proposalResult;
+
+    Checkpoint checkpoint;
+
+    private final ClusterSpec spec;
+    private final Replica.Factory factory;
+    private final MemoryFileStore files = new MemoryFileStore();
+    private ManualLoop loop;
+    private Replica replica;
+
+    static ClusterSpec spec(boolean manualClock, String zone, ClusterSpec.Salting salting, int segmentRows) {
+        BillingCalendar calendar = BillingCalendar.of(ZoneId.of(zone), GRACE_MS, START_MS);
+        return new ClusterSpec("test", START_MS, manualClock, calendar, "USD", 2, 1, 2, salting, 42, segmentRows);
+    }
+
+    static LoneShard onManualClock() {
+        return new LoneShard(spec(true, "UTC", ClusterSpec.Salting.HOT, 1000));
+    }
+
+    LoneShard(ClusterSpec spec) {
+        this(spec, ClickShard.DEFAULT_MAX_OUTBOX_BYTES);
+    }
+
+    LoneShard(ClusterSpec spec, long maxOutboxBytes) {
+        this.spec = spec;
+        factory = new ClickShard.Builder(
+                SegmentedIdIndex.factory(64 << 20), RunVerdictStore::open, new ParquetArchive(), maxOutboxBytes);
+        start();
+    }
+
+    /** Drops everything in memory, and starts from the checkpoint and the log after it. */
+    void restart() {
+        replica.close();
+        start();
+    }
+
+    /** Starts from the log alone, as a replica with an empty disk would. */
+    void rebuild() {
+        files.list().forEach(files::delete);
+        checkpoint = null;
+        restart();
+    }
+
+    private void start() {
+        loop = new ManualLoop();
+        replica = factory.open(this, checkpoint);
+        for (int index = checkpoint == null ? 0 : (int) checkpoint.index() + 1; index < log.size(); index++) {
+            replica.apply(index, log.get(index));
+        }
+        replica.leadershipChanged(true);
+    }
+
+    void lead(boolean leading) {
+        replica.leadershipChanged(leading);
+    }
+
+    @SuppressWarnings("unchecked")
+    <R> CompletableFuture<R> send(Request<R> request) {
+        return (CompletableFuture<R>) replica.handle(request);
+    }
+
+    /** Runs the loop until the answer is there, and no further. */
+    <R> R await(CompletableFuture<R> answer) {
+        for (int waitedMs = 0; !answer.isDone(); waitedMs++) {
+            assertThat(waitedMs).as("waited for an answer").isLessThan(5000);
+            loop.run(1);
+        }
+        if (answer.isCompletedExceptionally()) {
+            throw Refusal.of(answer.exceptionNow());
+        }
+        return answer.resultNow();
+    }
+
+    <R> R call(Request<R> request) {
+        return await(send(request));
+    }
+
+    static StoreAttempts request(List<Attempt> attempts) {
+        return new StoreAttempts(AttemptRows.pack(attempts), attempts.size());
+    }
+
+    List<ItemStatus> store(Attempt... attempts) {
+        return statuses(call(request(List.of(attempts))));
+    }
+
+    List<ItemStatus> store(Verdict... verdicts) {
+        return statuses(call(new StoreVerdicts(List.of(verdicts))));
+    }
+
+    static List<ItemStatus> statuses(Stored stored) {
+        return IntStream.range(0, stored.statuses().length)
+                .mapToObj(stored::status)
+                .toList();
+    }
+
+    void advanceTo(long nowMs) {
+        call(new AdvanceClock(nowMs));
+    }
+
+    ClickShardStatus status() {
+        return call(new ReadClickStatus());
+    }
+
+    /** Lets a tick close the open batch, and the next one log its delivery. */
+    void settle() {
+        loop.run(1100);
+    }
+
+    /** The clicks that the ledger shards were told of, net of voids. */
+    long netClicks() {
+        settle();
+        return ledgers.stream().mapToLong(RecordingLedger::netClicks).sum();
+    }
+
+    @Override
+    public CompletableFuture<Object> propose(byte[] entry) {
+        return proposalResult != null
+                ? proposalResult
+                : CompletableFuture.supplyAsync(
+                        () -> {
+                            log.add(entry);
+                            return replica.apply(log.size() - 1, entry);
+                        },
+                        loop);
+    }
+
+    @Override
+    public CompletableFuture<Done> save(Checkpoint next) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    for (FileRef file : next.files()) {
+                        assertThat(files.bytes(file.name())).hasSize((int) file.sizeBytes());
+                    }
+                    checkpoint = next;
+                    return Done.DONE;
+                },
+                loop);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
+        return CompletableFuture.supplyAsync(
+                () -> (R) ledgers.get(shard.index()).take((DeliverBatches) request), loop);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs) {
+        return send(request);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
+        return noPeer();
+    }
+
+    @Override
+    public CompletableFuture<Done> fetch(int node, FileRef file) {
+        return noPeer();
+    }
+
+    private static <R> CompletableFuture<R> noPeer() {
+        return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "there is no other node"));
+    }
+
+    @Override
+    public List<Integer> servingNodes(ShardId shard) {
+        return voters();
+    }
+
+    @Override
+    public ShardId shard() {
+        return ShardId.click(0);
+    }
+
+    @Override
+    public int node() {
+        return 1;
+    }
+
+    @Override
+    public ClusterSpec spec() {
+        return spec;
+    }
+
+    @Override
+    public ManualLoop loop() {
+        return loop;
+    }
+
+    @Override
+    public MemoryFileStore files() {
+        return files;
+    }
+
+    @Override
+    public Shards shards() {
+        return this;
+    }
+
+    @Override
+    public CompletableFuture<Done> readBarrier() {
+        return CompletableFuture.completedFuture(Done.DONE);
+    }
+
+    @Override
+    public List<Integer> voters() {
+        return List.of(node());
+    }
+
+    @Override
+    public OptionalLong trustedNowMs() {
+        return wallClockMs;
+    }
+
+    @Override
+    public boolean diskLow() {
+        return diskLow;
+    }
+}

@@ -1,0 +1,29 @@
+package clickledger.storage.clicks;
+
+import clickledger.core.model.Attempt;
+import clickledger.core.model.Verdict;
+import java.util.stream.IntStream;
+
+/** Short ways to write attempts and verdicts. */
+final class Samples {
+    private Samples() {}
+
+    static Attempt click(String clickId, long eventTimeMs) {
+        return new Attempt(clickId, 17, 4211, eventTimeMs, 250_000, null);
+    }
+
+    /** Clicks with the ids {@code prefix0} and so on, each on an ad of its own. */
+    static Attempt[] coldClicks(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> new Attempt(prefix + i, 1 + i % 97, 1 + i, LoneShard.START_MS, 1000, null))
+                .toArray(Attempt[]::new);
+    }
+
+    static Verdict voidOf(String verdictId, String clickId, Long eventTimeMs) {
+        return new Verdict(verdictId, clickId, Verdict.Action.VOID, "click farm", eventTimeMs, "analyst");
+    }
+
+    static Verdict retractionOf(String verdictId, String clickId) {
+        return new Verdict(verdictId, clickId, Verdict.Action.RETRACT, null, null, "analyst");
+    }
+}

@@ -1,0 +1,146 @@
+package clickledger.storage.verdicts;
+
+import static clickledger.core.verdicts.VerdictStore.NOT_WAITING;
+import static clickledger.core.verdicts.VerdictStore.RETENTION_MS;
+import static clickledger.testkit.CountingModel.DAY_MS;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.io.CheckedFile;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.model.ClickIds;
+import clickledger.core.verdicts.VerdictStore;
+import clickledger.testkit.ManualLoop;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RunVerdictStoreTest {
+    private static final long KEY = 42;
+
+    private final MemoryFileStore files = new MemoryFileStore();
+    private ManualLoop loop = new ManualLoop();
+    private VerdictStore store = new RunVerdictStore(files, loop, KEY, null, 0);
+    private long nowMs = 20_000 * DAY_MS;
+    private byte[] state;
+
+    @Test
+    void theNewestValueSurvivesFlushesMergesAndRestarts() {
+        Random random = new Random(1);
+        Map<String, byte[]> expected = new HashMap<>();
+        for (int generation = 0; generation < 150; generation++) {
+            for (int put = random.nextInt(60); put > 0; put--) {
+                String clickId = "c" + random.nextInt(2000);
+                byte[] value = new byte[random.nextInt(random.nextInt(20) == 0 ? 3000 : 80)];
+                random.nextBytes(value);
+                store.put(clickId, value, nowMs, NOT_WAITING);
+                expected.put(clickId, value);
+            }
+            checkpoint();
+            if (random.nextInt(4) == 0) {
+                restart();
+            }
+            for (int i = 0; i < 100; i++) {
+                String clickId = "c" + random.nextInt(2500);
+                assertThat(store.get(clickId)).as(clickId).isEqualTo(expected.get(clickId));
+            }
+        }
+        assertThat(files.list()).hasSizeLessThan(16);
+    }
+
+    @Test
+    void aFlushHoldsNothingThatWasPutAfterItsFreeze() {
+        store.put("c1", new byte[] {1}, nowMs, NOT_WAITING);
+        long generation = store.freeze();
+        store.put("c1", new byte[] {2}, nowMs, NOT_WAITING);
+        store.freeze();
+        save(generation);
+        assertThat(store.get("c1")).containsExactly(2);
+        restart();
+        assertThat(store.get("c1")).containsExactly(1);
+    }
+
+    @Test
+    void filesStayFewAsMonthsPass() {
+        for (int day = 0; day < 200; day++, nowMs += DAY_MS) {
+            store.put("c" + day, new byte[] {1}, nowMs, NOT_WAITING);
+            checkpoint();
+            assertThat(store.get("c" + Math.max(0, day - RETENTION_MS / DAY_MS)))
+                    .isNotNull();
+            assertThat(files.list()).hasSizeLessThan(25);
+        }
+        assertThat(store.get("c100")).isNull();
+    }
+
+    @Test
+    void waitingIdsAreRememberedThroughMergesAndRestartsAndThenForgotten() {
+        long sinceMs = nowMs;
+        store.put("waits", new byte[0], nowMs, sinceMs);
+        for (int generation = 0; generation < 6; generation++, nowMs += DAY_MS / 6) {
+            store.put("c" + generation, new byte[0], nowMs, NOT_WAITING);
+            checkpoint();
+        }
+        restart();
+        assertThat(store.anyWaiting(sinceMs + DAY_MS)).isTrue();
+        assertThat(store.mayBeWaiting(ClickIds.pack("waits"), 0)).isTrue();
+        assertThat(store.mayBeWaiting(ClickIds.pack("c1"), 0)).isFalse();
+        assertThat(store.anyWaiting(sinceMs + 2 * DAY_MS)).isFalse();
+    }
+
+    @Test
+    void aRunAnswersTheSameWithItsDirectoryLeftInTheFile() {
+        Hasher64 hasher = Hashing.komihash5_0(KEY);
+        List<Item> items = IntStream.range(0, 1000)
+                .mapToObj(i -> ClickIds.pack("c" + i))
+                .map(id -> new Item(hasher.hashBytesToLong(id), id, NOT_WAITING, id))
+                .sorted(Item.ORDER)
+                .toList();
+        RunInfo info = RunWriter.write(files, new RunInfo.Span(0, 0, nowMs, nowMs), items.iterator(), items.size());
+        Run run = new Run(files, info, 0);
+        assertThat(items)
+                .allSatisfy(item ->
+                        assertThat(run.get(item.hash(), item.packedId())).isEqualTo(item.value()));
+        assertThat(run.get(items.getFirst().hash(), ClickIds.pack("same hash"))).isNull();
+    }
+
+    @Test
+    void aFlippedBitIsDamageAndNeverAnAnswer() {
+        store.put("c1", "value".getBytes(US_ASCII), nowMs, NOT_WAITING);
+        checkpoint();
+        files.bytes(files.list().getFirst())[8] ^= 1;
+        assertThatThrownBy(() -> store.get("c1")).isInstanceOf(DamagedFileException.class);
+    }
+
+    @Test
+    void aNewerFormatIsRefused() {
+        try (CheckedFile.Writer out = new CheckedFile.Writer(files, "histories-0-0.run")) {
+            out.write(RunWriter.VERSION + 1);
+            RunInfo info = new RunInfo(out.finish(), new RunInfo.Span(0, 0, nowMs, nowMs), 0, 1, 1, 0);
+            assertThatThrownBy(() -> new Run(files, info)).hasMessageContaining("needs a newer release");
+        }
+    }
+
+    private void checkpoint() {
+        save(store.freeze());
+    }
+
+    private void save(long generation) {
+        CompletableFuture<VerdictStore.Flushed> flushed = store.flush(generation, nowMs);
+        loop.run(0);
+        state = flushed.resultNow().state();
+        store.deleteObsolete(flushed.resultNow().files());
+    }
+
+    private void restart() {
+        loop = new ManualLoop();
+        store = new RunVerdictStore(files, loop, KEY, state, nowMs);
+    }
+}
