@@ -12,7 +12,7 @@ final class Samples {
         return new Attempt(clickId, 17, 4211, eventTimeMs, 250_000, null);
     }
 
-    /** Clicks with the ids {@code prefix0} and so on, each on an ad of its own. */
+    /** Clicks whose ids are numbered after the prefix, each on an ad of its own. */
     static Attempt[] coldClicks(String prefix, int count) {
         return IntStream.range(0, count)
                 .mapToObj(i -> new Attempt(prefix + i, 1 + i % 97, 1 + i, LoneShard.START_MS, 1000, null))
