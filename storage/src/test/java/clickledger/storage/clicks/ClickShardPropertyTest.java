@@ -80,7 +80,7 @@ class ClickShardPropertyTest {
     private void begin(int seed) {
         random = new Random(seed);
         String zone = List.of("UTC", "America/New_York", "Asia/Kathmandu").get(random.nextInt(3));
-        ClusterSpec.Salting salting = ClusterSpec.Salting.values()[random.nextInt(3)];
+        ClusterSpec.Salting salting = List.of(ClusterSpec.Salting.values()).get(random.nextInt(3));
         ClusterSpec spec = LoneShard.spec(true, zone, salting, 4 + random.nextInt(60));
         shard = new LoneShard(spec);
         model = new CountingModel(spec.calendar());
