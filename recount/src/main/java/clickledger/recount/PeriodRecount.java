@@ -67,18 +67,20 @@ public final class PeriodRecount implements AutoCloseable {
         }
         try (Database database = open(fromMs)) {
             archive.proveWhole(database, fromMs, throughMs - 1);
-            counts = counts.plus(new SliceRecount(database, archive, limits, fromMs, throughMs).run());
+            counts = counts.plus(new SliceRecount(database, archive, limits, borders.endMs(), fromMs, throughMs).run());
             Path saved = scratch.resolve("corrections-" + corrections.size());
             database.set("saved", Database.literal(saved));
             database.execute("COPY corrections TO ${saved} (FORMAT parquet)");
             corrections.add(saved);
             defineChanges(database, attempts, List.of(saved));
-            String keys = "partition_of(advertiser_id), (event_time_ms < " + borders.startMs() + ")::INTEGER";
-            totals(database, keys, 2, "true", (key, totals) -> {
-                partitions.merge((int) key[0], totals, Totals::plus);
-                if (key[1] == 1) {
+            String keys = "partition_of(advertiser_id), event_time_ms < " + borders.startMs();
+            totals(database, keys, "true", row -> {
+                Totals totals = Totals.read(row, 3);
+                partitions.merge(row.getInt(1), totals, Totals::plus);
+                if (row.getBoolean(2)) {
                     priorPeriods = priorPeriods.plus(totals);
                 }
+                counts = counts.plus(new Counts(row.getLong("invalid"), 0, 0, 0));
             });
         }
     }
@@ -114,9 +116,8 @@ public final class PeriodRecount implements AutoCloseable {
         withChanges(database -> totals(
                 database,
                 "advertiser_id, ad_id",
-                2,
                 filter,
-                (key, totals) -> into.accept(new Ad(key[0], key[1]), totals)));
+                row -> into.accept(new Ad(row.getLong(1), row.getLong(2)), Totals.read(row, 3))));
     }
 
     /** Gives the totals of each window of the ads, in no order. */
@@ -129,9 +130,8 @@ public final class PeriodRecount implements AutoCloseable {
         withChanges(database -> totals(
                 database,
                 "advertiser_id, ad_id, event_time_ms // 60000 * 60000",
-                3,
                 filter,
-                (key, totals) -> into.accept(new Window(key[0], key[1], key[2]), totals)));
+                row -> into.accept(new Window(row.getLong(1), row.getLong(2), row.getLong(3)), Totals.read(row, 4))));
     }
 
     /** Runs queries on the view {@code changes} (see {@code changes.sql}), unless there was nothing to count. */
@@ -168,16 +168,9 @@ public final class PeriodRecount implements AutoCloseable {
         database.execute(Database.script("changes"));
     }
 
-    private static void totals(
-            Database database, String keys, int keyCount, String filter, BiConsumer<long[], Totals> into) {
+    private static void totals(Database database, String keys, String filter, Database.RowReader reader) {
         database.set("keys", keys);
         database.set("filter", filter);
-        database.query(Database.script("totals"), row -> {
-            long[] key = new long[keyCount];
-            for (int i = 0; i < keyCount; i++) {
-                key[i] = row.getLong(i + 1);
-            }
-            into.accept(key, Totals.read(row, keyCount + 1));
-        });
+        database.query(Database.script("totals"), reader);
     }
 }

@@ -4,6 +4,7 @@ import clickledger.recount.Segment.Kind;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,31 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** One click shard's archive. It hands out no file before it has checked its hash, and remembers which it gave. */
 final class ProvenArchive {
+    private record Contents(long rows, long positionsHash, long firstStampMs, long lastStampMs) {
+        private static final long PRIME = 2_147_483_647;
+
+        /** What {@code positions.sql} must find. */
+        static Contents claimedBy(Segment segment) {
+            long positionsHash = LongStream.range(segment.firstPosition(), segment.endPosition())
+                    .map(position -> position % PRIME)
+                    .map(residue -> residue * residue % PRIME * residue % PRIME)
+                    .sum();
+            return new Contents(segment.rows(), positionsHash, segment.firstStampMs(), segment.lastStampMs());
+        }
+
+        Contents plus(Contents other) {
+            return new Contents(
+                    rows + other.rows,
+                    positionsHash + other.positionsHash,
+                    Math.min(firstStampMs, other.firstStampMs),
+                    Math.max(lastStampMs, other.lastStampMs));
+        }
+    }
+
     private static final Map<Kind, String> NO_ROWS = Map.of(Kind.ATTEMPTS, """
             (SELECT 0::BIGINT AS position, 0::BIGINT AS stamp_ms, '' AS click_id, 0::BIGINT AS advertiser_id,
                 0::BIGINT AS ad_id, 0::BIGINT AS event_time_ms, 0::BIGINT AS cost_micros LIMIT 0)""", Kind.VERDICTS, """
@@ -64,18 +87,21 @@ final class ProvenArchive {
      * positions once. Older segments were proven so for their own period, and their hashes show them unchanged.
      */
     void proveWhole(Database database, long firstMs, long lastMs) {
+        List<Segment> unproven = new ArrayList<>();
         Segment previous = null;
         for (Segment segment : segments) {
-            if (segment.overlaps(firstMs, lastMs) && !provenWhole.contains(segment.number())) {
+            if (segment.overlaps(firstMs, lastMs) && provenWhole.add(segment.number())) {
                 boolean adjacent = previous != null
                         && (previous.number() + 1 == segment.number() || previous.lastStampMs() >= firstMs);
                 if (segment.number() == 0 || adjacent) {
                     proveFollows(previous == null ? new Segment(0, 0, 0, 0, 0, null, null) : previous, segment);
                 }
-                provePositions(database, segment);
-                provenWhole.add(segment.number());
+                unproven.add(segment);
             }
             previous = segment;
+        }
+        if (!unproven.isEmpty()) {
+            provePositions(database, unproven);
         }
     }
 
@@ -94,23 +120,30 @@ final class ProvenArchive {
         }
     }
 
-    private void provePositions(Database database, Segment segment) {
-        long rows = segment.endPosition() - segment.firstPosition();
-        database.set("attempts", table(Kind.ATTEMPTS, List.of(segment)));
-        database.set("verdicts", table(Kind.VERDICTS, List.of(segment)));
-        database.set("first", segment.firstPosition());
-        database.set("last", segment.endPosition() - 1);
-        database.query(Database.script("positions"), row -> {
-            if (row.getLong(1) != rows || row.getLong(4) != rows) {
+    private void provePositions(Database database, List<Segment> of) {
+        Map<Long, Contents> held = new HashMap<>();
+        for (Kind kind : Kind.values()) {
+            List<Segment> having =
+                    of.stream().filter(segment -> segment.file(kind) != null).toList();
+            if (!having.isEmpty()) {
+                database.set("rows", table(kind, having));
+                database.query(
+                        Database.script("positions"),
+                        row -> held.merge(
+                                having.get(row.getInt(1)).number(),
+                                new Contents(row.getLong(2), row.getLong(3), row.getLong(4), row.getLong(5)),
+                                Contents::plus));
+            }
+        }
+        for (Segment segment : of) {
+            if (!Contents.claimedBy(segment).equals(held.get(segment.number()))) {
                 throw broken(
                         segment,
-                        "belongs to a segment of " + rows + " positions, of which its " + row.getLong(1) + " rows hold "
-                                + row.getLong(4));
+                        "belongs to a segment that doesn't hold exactly the positions " + segment.firstPosition()
+                                + " to " + (segment.endPosition() - 1) + ", stamped " + segment.firstStampMs() + " to "
+                                + segment.lastStampMs());
             }
-            if (row.getLong(2) != segment.firstStampMs() || row.getLong(3) != segment.lastStampMs()) {
-                throw broken(segment, "has other stamps than the manifest says");
-            }
-        });
+        }
     }
 
     private static BrokenArchiveException broken(Segment segment, String problem) {

@@ -37,6 +37,10 @@ public record Segment(
         return Stream.of(attempts, verdicts).filter(Objects::nonNull).toList();
     }
 
+    long rows() {
+        return endPosition - firstPosition;
+    }
+
     boolean overlaps(long firstMs, long lastMs) {
         return firstStampMs <= lastMs && lastStampMs >= firstMs;
     }

@@ -14,62 +14,76 @@ import java.util.Set;
  * table {@code corrections}. It reads older files only where a row that it has already found points to them.
  */
 final class SliceRecount {
+    /** With fewer billed rows than one in so many earlier ones, suspecting them all costs less than a search. */
+    private static final int SEARCH_PAYS_RATIO = 20;
+
     private final Database database;
     private final ProvenArchive archive;
     private final Limits limits;
+    private final long endMs;
     private final long fromMs;
     private final long lastMs;
     private final Set<Long> attemptsLoaded = new HashSet<>();
     private final Set<Long> verdictsLoaded = new HashSet<>();
 
-    SliceRecount(Database database, ProvenArchive archive, Limits limits, long fromMs, long toMs) {
+    SliceRecount(Database database, ProvenArchive archive, Limits limits, long endMs, long fromMs, long toMs) {
         this.database = database;
         this.archive = archive;
         this.limits = limits;
+        this.endMs = endMs;
         this.fromMs = fromMs;
         this.lastMs = toMs - 1;
     }
 
+    /** The counts leave out the invalid attempts, which need no history. */
     Counts run() {
         List<Segment> recentVerdicts = archive.overlapping(Kind.VERDICTS, fromMs - DAY_MS, lastMs);
         database.set("verdicts", archive.table(Kind.VERDICTS, recentVerdicts));
         database.execute(Database.script("histories"));
         List<Segment> own = archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs);
-        if (!own.isEmpty()) {
-            findRepeatedIds();
-        }
+        findSuspects(own);
+        database.execute(Database.script("judged"));
         load(Kind.VERDICTS, recentVerdicts);
         load(Kind.ATTEMPTS, own);
         loadUntilSettled();
         long unmatched = judge();
-        database.set("attempts", archive.table(Kind.ATTEMPTS, own));
-        long invalid = database.number("""
-                SELECT count(*) FROM ${attempts}
-                WHERE in_slice(stamp_ms) AND stamp_ms >= ${previous_cut_ms} AND NOT is_valid(stamp_ms, event_time_ms)
-                """);
         return new Counts(
-                invalid,
+                0,
                 database.number("SELECT count(*) FROM corrections WHERE voided = 0"),
                 database.number("SELECT count(*) FROM corrections WHERE conflict"),
                 unmatched);
     }
 
-    /** The ids are read once. Only their hashes are kept, and compared a range at a time. */
-    private void findRepeatedIds() {
-        List<Segment> horizon = archive.overlapping(Kind.ATTEMPTS, fromMs - HORIZON_MS, lastMs);
-        database.set("attempts", archive.table(Kind.ATTEMPTS, horizon));
-        database.execute("""
-                CREATE TABLE hashes AS
-                SELECT hash(click_id) AS id_hash, is_billed(stamp_ms, event_time_ms) AS billed FROM ${attempts}
-                WHERE is_valid(stamp_ms, event_time_ms)
-                """);
-        forEachRange(
-                limits.rangesOfHashes(database.number("SELECT count(*) FROM hashes")), () -> database.execute("""
-                INSERT INTO suspects
-                SELECT id_hash FROM hashes WHERE id_hash % ${ranges} = ${range}
-                GROUP BY id_hash HAVING count(*) > 1 AND bool_or(billed)
-                """));
+    /** Suspects at least every billed id that has another attempt within the horizon, or a recent verdict. */
+    private void findSuspects(List<Segment> own) {
+        List<Segment> earlier = archive.overlapping(Kind.ATTEMPTS, fromMs - HORIZON_MS, lastMs).stream()
+                .filter(segment -> segment.lastStampMs() < fromMs)
+                .toList();
+        database.execute("CREATE TABLE hashes AS SELECT id_hash, false AS billed FROM recent_verdicts");
+        // Before the period's end nearly every attempt is billed to it, so the times aren't worth reading.
+        addHashes(own.stream().filter(segment -> segment.lastStampMs() < endMs).toList(), "true");
+        addHashes(
+                own.stream().filter(segment -> segment.lastStampMs() >= endMs).toList(),
+                "is_billed(stamp_ms, event_time_ms)");
+        long earlierRows = earlier.stream().mapToLong(Segment::rows).sum();
+        if (database.number("SELECT count(*) FROM hashes WHERE billed") * SEARCH_PAYS_RATIO <= earlierRows) {
+            database.execute("INSERT INTO suspects SELECT id_hash FROM hashes WHERE billed");
+        } else {
+            addHashes(earlier, "false");
+            forEachRange(
+                    limits.rangesOfHashes(database.number("SELECT count(*) FROM hashes")), () -> database.execute("""
+                            INSERT INTO suspects
+                            SELECT id_hash FROM hashes WHERE id_hash % ${ranges} = ${range}
+                            GROUP BY id_hash HAVING count(*) > 1 AND bool_or(billed)
+                            """));
+        }
         database.execute("DROP TABLE hashes");
+    }
+
+    private void addHashes(List<Segment> segments, String billed) {
+        database.set("attempts", archive.table(Kind.ATTEMPTS, segments));
+        database.set("billed", billed);
+        database.execute("INSERT INTO hashes SELECT hash(click_id), ${billed} FROM ${attempts}");
     }
 
     private void loadUntilSettled() {

@@ -9,7 +9,6 @@ CREATE TABLE verdict_history (
     verdict_id VARCHAR, is_void BOOLEAN, event_time_ms BIGINT);
 
 -- A verdict acts, or ends its wait, at most a day after its stamp.
-CREATE TABLE judged AS
-    SELECT DISTINCT hash(click_id) AS id_hash FROM ${verdicts}
+CREATE TABLE recent_verdicts AS
+    SELECT hash(click_id) AS id_hash, stamp_ms FROM ${verdicts}
     WHERE stamp_ms >= ${from_ms} - day_ms() AND stamp_ms < ${to_ms};
-INSERT INTO suspects FROM judged;

@@ -1,5 +1,5 @@
--- As many distinct positions within the segment as it has rows leave no gap.
-SELECT count(*), min(stamp_ms), max(stamp_ms),
-    coalesce(bit_count(bitstring_agg(
-        CASE WHEN position BETWEEN ${first} AND ${last} THEN position END, ${first}::BIGINT, ${last}::BIGINT)), 0)
-FROM (SELECT position, stamp_ms FROM ${attempts} UNION ALL SELECT position, stamp_ms FROM ${verdicts})
+-- What each file holds. The sum of the scrambled positions stands for their set, and is far cheaper to compare.
+SELECT file_index, count(*), sum(residue * residue % 2147483647 * residue % 2147483647)::BIGINT,
+    min(stamp_ms), max(stamp_ms)
+FROM (SELECT file_index, position % 2147483647 AS residue, stamp_ms FROM ${rows})
+GROUP BY file_index

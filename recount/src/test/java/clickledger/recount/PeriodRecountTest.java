@@ -82,7 +82,8 @@ class PeriodRecountTest {
         List<Segment> manifest = threeClicks();
         manifest.set(
                 1, new Segment(1, 1, 2, START_MS, START_MS, manifest.getFirst().attempts(), null));
-        assertBroken(manifest, "attempts-0.parquet belongs to a segment of 1 positions, of which its 1 rows hold 0");
+        assertBroken(
+                manifest, "attempts-0.parquet belongs to a segment that doesn't hold exactly the positions 1 to 1");
     }
 
     private List<Segment> threeClicks() {
