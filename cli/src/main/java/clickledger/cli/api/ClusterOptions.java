@@ -1,0 +1,92 @@
+package clickledger.cli.api;
+
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.node.Founding;
+import clickledger.cli.node.InitCommand;
+import clickledger.client.ClickLedgerClient;
+import clickledger.client.ClientOptions;
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.net.Certificates;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a command finds a cluster. There is no option for the token itself, which would show in the process list. */
+public final class ClusterOptions {
+    private static final String URL_VARIABLE = "CLICKLEDGER_URL";
+    private static final String TOKEN_VARIABLE = "CLICKLEDGER_TOKEN";
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "A local cluster's folder, or the admin folder written by init. It gives URLs, token and CA.")
+    private @Nullable Path directory;
+
+    @Option(
+            names = "--url",
+            split = ",",
+            paramLabel = "URL",
+            description = "The nodes' URLs (default: $" + URL_VARIABLE + ").")
+    private List<String> urls = new ArrayList<>();
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            description = "A file with the bearer token (default: the token in $" + TOKEN_VARIABLE + ").")
+    private @Nullable Path tokenFile;
+
+    @Option(names = "--ca", paramLabel = "FILE", description = "The CA certificate to trust for HTTPS, as PEM.")
+    private @Nullable Path caFile;
+
+    /** As if given {@code --dir}. */
+    public static ClusterOptions of(Path directory) {
+        ClusterOptions options = new ClusterOptions();
+        options.directory = directory;
+        return options;
+    }
+
+    /** Whether the command line itself names a cluster. */
+    public boolean given() {
+        return directory != null || !urls.isEmpty();
+    }
+
+    /** The client's settings, to be tuned and opened by the caller. */
+    public ClientOptions client() throws IOException {
+        ClientOptions client = ClickLedgerClient.to(urls().toArray(String[]::new));
+        Path token = givenOrInDirectory(tokenFile, Founding.ADMIN_TOKEN_FILE);
+        String text = token != null ? Files.readString(token) : System.getenv(TOKEN_VARIABLE);
+        if (text != null) {
+            client.token(text.strip());
+        }
+        Path ca = givenOrInDirectory(caFile, Certificates.AUTHORITY_FILE);
+        return ca == null ? client : client.caFile(ca);
+    }
+
+    public List<String> urls() throws IOException {
+        if (!urls.isEmpty()) {
+            return urls;
+        }
+        if (directory != null) {
+            Path listed = directory.resolve(InitCommand.URLS_FILE);
+            return Files.exists(listed)
+                    ? List.of(Files.readString(listed).strip().split("\\s+"))
+                    : LocalCluster.open(directory).urls();
+        }
+        String variable = System.getenv(URL_VARIABLE);
+        if (variable == null || variable.isBlank()) {
+            throw new ConfigException("name a cluster with --dir, --url or $" + URL_VARIABLE);
+        }
+        return List.of(variable.strip().split("\\s*,\\s*"));
+    }
+
+    private @Nullable Path givenOrInDirectory(@Nullable Path given, String name) {
+        if (given != null || directory == null) {
+            return given;
+        }
+        return Files.exists(directory.resolve(name)) ? directory.resolve(name) : null;
+    }
+}

@@ -1,0 +1,20 @@
+package clickledger.loadgen.run;
+
+/**
+ * Where a run stands. It is reported each second on the real clock, and after each step on a manual one.
+ *
+ * @param offsetMs how far the schedule has got
+ * @param p99Ms of confirmation, since the last report
+ */
+public record Progress(
+        String phase, long offsetMs, long durationMs, long confirmed, long backlog, double p99Ms, long watermarkLagMs) {
+
+    /** Follows a run from its own thread, and so must be quick. */
+    public interface Listener {
+        /** Returns whether to go on. A run that is stopped still finishes its requests and checks what it sent. */
+        boolean advanced(Progress progress);
+
+        /** The run begins something that reports no progress, such as sealing. */
+        default void began(String step) {}
+    }
+}
