@@ -55,7 +55,7 @@ public final class Expected {
                 : days.stream().mapToLong(billing::startMs).toArray();
     }
 
-    /** @param billing given only on the manual clock, where stamps, and so billing periods, are known */
+    /** Give {@code billing} only on the manual clock, where stamps, and so billing periods, are known. */
     public static Expected of(Traffic traffic, Sent sent, @Nullable Billing billing) {
         int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
         return IntStream.range(0, threads)

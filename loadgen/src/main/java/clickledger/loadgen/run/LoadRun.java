@@ -30,7 +30,7 @@ public final class LoadRun {
     private final Meter meter = new Meter();
     private volatile boolean sending = true;
 
-    /** @param writer sends the traffic. Reads go through the target's own client, so they never queue behind it. */
+    /** The writer sends the traffic. Reads go through the target's own client, so they never queue behind it. */
     public LoadRun(ClickLedgerClient writer, LoadPlan plan, Progress.Listener listener) {
         this.writer = writer;
         this.plan = plan;

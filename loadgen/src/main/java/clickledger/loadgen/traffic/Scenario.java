@@ -3,6 +3,7 @@ package clickledger.loadgen.traffic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
@@ -15,11 +16,13 @@ public enum Scenario {
     /** The viral ad turns hot and cold, twice. */
     VIRAL_AD(Duration.ofMinutes(2)),
     /** Fills the id index for four fifths of the time; then every second attempt repeats any earlier id. */
-    DEDUPE_STATE(Duration.ofMinutes(15)),
+    DEDUPE_STATE(Duration.ofMinutes(18)),
     /** One partition idle, then one shard idle, then only clicks that are nearly 6 h late, then ordinary traffic. */
     IDLE_AND_STORM(Duration.ofMinutes(4)),
     /** Every second click is voided a week later. */
     OLD_VERDICTS(Duration.ofSeconds(85));
+
+    public static final String WARM_UP = "warm-up";
 
     private static final long DAY_MS = Duration.ofDays(1).toMillis();
     private static final long WEEK_MS = 7 * DAY_MS;
@@ -38,7 +41,18 @@ public enum Scenario {
         return defaultDuration;
     }
 
-    /** @param clickShards asked only if the scenario idles a shard */
+    /** Whether it spans so much time that it is meant for a manual clock. */
+    public boolean spansDays() {
+        return this == DAY || this == OLD_VERDICTS;
+    }
+
+    /** The name on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** The number of click shards is asked for only if the scenario idles one. */
     public List<Stretch> stretches(double peak, Duration duration, Mix mix, IntSupplier clickShards) {
         long ms = duration.toMillis();
         return switch (this) {
@@ -80,7 +94,7 @@ public enum Scenario {
     public static List<Stretch> warmUp(double peak, Duration duration, Mix mix) {
         long seconds = duration.toSeconds();
         return IntStream.rangeClosed(1, Math.toIntExact(seconds))
-                .mapToObj(second -> new Stretch("warm-up", 1000, peak * Math.min(1, second / (0.75 * seconds)), mix))
+                .mapToObj(second -> new Stretch(WARM_UP, 1000, peak * Math.min(1, second / (0.75 * seconds)), mix))
                 .toList();
     }
 

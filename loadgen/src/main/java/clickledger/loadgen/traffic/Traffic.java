@@ -38,7 +38,7 @@ public final class Traffic {
     /** The fields of the click that was first sent as attempt {@code index}. */
     public record Click(long index, int ad, long eventTimeMs, long costMicros) {}
 
-    /** @param startMs the event time at which the schedule begins */
+    /** The schedule begins at the event time {@code startMs}. */
     public Traffic(long seed, long startMs, Population population, Schedule schedule, List<Long> voidDelaysMs) {
         if (seed < 1 || seed > MAX_SEED) {
             throw new IllegalArgumentException("the seed must be from 1 to " + MAX_SEED);
