@@ -1,5 +1,8 @@
 package clickledger.cli;
 
+import clickledger.cli.load.BenchCommand;
+import clickledger.cli.load.DemoCommand;
+import clickledger.cli.load.LoadCommand;
 import clickledger.cli.local.LocalCommand;
 import clickledger.cli.node.InitCommand;
 import clickledger.core.replica.Refusal;
@@ -17,8 +20,11 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
             LocalCommand.class,
             InitCommand.class,
+            LoadCommand.class,
+            BenchCommand.class,
         })
 public final class Main {
     private Main() {}

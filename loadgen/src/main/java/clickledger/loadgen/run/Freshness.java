@@ -54,7 +54,7 @@ final class Freshness {
     void start(Crew crew, long startNs) {
         for (int i = 0; i < ADVERTISERS; i++) {
             long advertiserId = traffic.advertiserId(FIRST_ADVERTISER + i);
-            long firstNs = startNs + i * POLLS_PER_PROBE * POLL_NS / ADVERTISERS;
+            long firstNs = startNs + POLL_NS * POLLS_PER_PROBE * i / ADVERTISERS;
             crew.start("freshness-" + i, () -> probe(advertiserId, firstNs));
         }
         crew.start("watermark", () -> watchWatermark(startNs));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record LoadReport(
         long seed,
         Instant start,
+        boolean manualClock,
         long clicks,
         Confirmed confirmed,
         List<PhaseReport> phases,
@@ -23,8 +24,4 @@ public record LoadReport(
 
     /** What this process had confirmed. Duplicates are among the attempts. */
     public record Confirmed(long attempts, long duplicates, long verdicts) {}
-
-    public boolean foundDifferences() {
-        return check != null && !check.exact();
-    }
 }

@@ -29,6 +29,7 @@ public final class LoadRun {
     private final Progress.Listener listener;
     private final Meter meter = new Meter();
     private volatile boolean sending = true;
+    private boolean manualClock;
 
     /** The writer sends the traffic. Reads go through the target's own client, so they never queue behind it. */
     public LoadRun(ClickLedgerClient writer, LoadPlan plan, Progress.Listener listener) {
@@ -52,7 +53,8 @@ public final class LoadRun {
         if (plan.sending().part() > 0) {
             return sendOnly();
         }
-        return target.manualClock() ? onManualClock(target) : onRealClock(target);
+        manualClock = target.manualClock();
+        return manualClock ? onManualClock(target) : onRealClock(target);
     }
 
     private LoadReport onRealClock(Target target) {
@@ -152,6 +154,7 @@ public final class LoadRun {
         return new LoadReport(
                 traffic.seed(),
                 Instant.ofEpochMilli(traffic.startMs()),
+                manualClock,
                 clicks,
                 meter.totals(),
                 meter.report(),

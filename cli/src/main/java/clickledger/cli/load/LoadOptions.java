@@ -1,0 +1,201 @@
+package clickledger.cli.load;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.DurationConverter;
+import clickledger.cli.node.CreationOptions;
+import clickledger.client.ClickLedgerClient;
+import clickledger.client.ClientOptions;
+import clickledger.loadgen.run.LoadPlan;
+import clickledger.loadgen.run.LoadReport;
+import clickledger.loadgen.run.LoadRun;
+import clickledger.loadgen.run.Progress;
+import clickledger.loadgen.run.Target;
+import clickledger.loadgen.traffic.Format;
+import clickledger.loadgen.traffic.Mix;
+import clickledger.loadgen.traffic.Population;
+import clickledger.loadgen.traffic.Scenario;
+import clickledger.loadgen.traffic.Schedule;
+import clickledger.loadgen.traffic.Stretch;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The generator's options, and a run with them. A command sets its own defaults before they are parsed. */
+final class LoadOptions {
+    private static final double PEAK_AT_FULL_SCALE = 250_000;
+    private static final int USUAL_MAX_CONNECTIONS = 3_072;
+    private static final int READ_CONNECTIONS = 512;
+    private static final int REAL_CLOCK_BUFFER_BYTES = 256 << 20;
+    private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(3);
+
+    @Option(
+            names = "--scenario",
+            paramLabel = "NAME",
+            description = "One of ${COMPLETION-CANDIDATES} (steady; on a manual clock, day).")
+    @Nullable
+    Scenario scenario;
+
+    @Option(
+            names = "--scale",
+            paramLabel = "X",
+            description = "Multiplies the rate, the 400,000 advertisers and the 3 million ads (${DEFAULT-VALUE}).")
+    double scale;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Attempts a second at the peak (250,000 times scale).")
+    @Nullable
+    Double rate;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "Such as 90s or 10m (the scenario's own; 1m for steady).")
+    @Nullable
+    Duration duration;
+
+    @Option(
+            names = "--warm-up",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "On the real clock, ramp up for this long first.")
+    Duration warmUp;
+
+    @Option(names = "--seed", paramLabel = "N", description = "From 1 (the lowest that this cluster has not seen).")
+    @Nullable
+    Long seed;
+
+    @Option(
+            names = "--start",
+            paramLabel = "TIME",
+            converter = CreationOptions.TimeConverter.class,
+            description = "The first event time. A future one is waited for, and a past one replays.")
+    @Nullable
+    Instant start;
+
+    @Option(names = "--skew", paramLabel = "S", description = "The Zipf exponent of the ads; 0 is flat (1).")
+    double skew = 1;
+
+    @Mixin
+    MixOptions mix = new MixOptions();
+
+    @Option(names = "--ids", paramLabel = "SHAPE", description = "uuid (the default), long or sequential.")
+    Format.Ids ids = Format.DEFAULT.ids();
+
+    @Option(names = "--times", paramLabel = "FORM", description = "epoch (the default) or rfc3339.")
+    Format.Times times = Format.DEFAULT.times();
+
+    @Option(names = "--request-size", paramLabel = "N", description = "Attempts in a request (100).")
+    int requestSize = 100;
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Use exactly this many, in turn (as needed, up to 3,072).")
+    @Nullable
+    Integer connections;
+
+    @Option(names = "--reads", paramLabel = "N", description = "Dashboard reads a second (${DEFAULT-VALUE}).")
+    int reads;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Sending threads, and as many for I/O (by the rate).")
+    @Nullable
+    Integer threads;
+
+    @Option(names = "--part", paramLabel = "K", description = "This process's number among the --parts (1).")
+    int part = 1;
+
+    @Option(
+            names = "--parts",
+            paramLabel = "N",
+            description = "How many processes share the traffic. Give all the same options, --seed and --start.")
+    int parts = 1;
+
+    @Option(
+            names = "--check",
+            paramLabel = "N",
+            description = "Compare the totals of about N advertisers; 0 checks nothing (all).")
+    int checkedAdvertisers = Integer.MAX_VALUE;
+
+    @Option(
+            names = "--clicks-only",
+            description = "No verdicts, reads or checks, for any server that takes POST /v1/clicks.")
+    boolean clicksOnly;
+
+    LoadOptions(double scale, Duration warmUp, int reads) {
+        this.scale = scale;
+        this.warmUp = warmUp;
+        this.reads = reads;
+    }
+
+    double peak() {
+        return rate == null ? PEAK_AT_FULL_SCALE * scale : rate;
+    }
+
+    LoadReport run(ClusterOptions cluster, Progress.Listener listener) throws IOException {
+        if (clicksOnly) {
+            LoadPlan plan = plan(false, () -> {
+                throw new IllegalArgumentException("--clicks-only knows no shards");
+            });
+            try (ClickLedgerClient writer = writer(cluster, false).open()) {
+                return new LoadRun(writer, plan, listener).sendOnly();
+            }
+        }
+        try (ClickLedgerClient reader =
+                cluster.client().connections(0, READ_CONNECTIONS).open()) {
+            Target target = new Target(reader);
+            LoadPlan plan = plan(target.manualClock(), target::clickShards);
+            try (ClickLedgerClient writer =
+                    writer(cluster, target.manualClock()).open()) {
+                return new LoadRun(writer, plan, listener).against(target);
+            }
+        }
+    }
+
+    private LoadPlan plan(boolean manualClock, IntSupplier clickShards) {
+        Scenario chosen = scenario != null ? scenario : manualClock ? Scenario.DAY : Scenario.STEADY;
+        if (chosen == Scenario.OLD_VERDICTS && !manualClock) {
+            throw new IllegalArgumentException("the scenario " + chosen + " needs a cluster with a manual clock");
+        }
+        Duration length = duration == null ? chosen.defaultDuration() : duration;
+        Mix made = clicksOnly ? mix.mix(peak(), clickShards).withVoided(0) : mix.mix(peak(), clickShards);
+        List<Stretch> stretches = new ArrayList<>(manualClock ? List.of() : Scenario.warmUp(peak(), warmUp, made));
+        stretches.addAll(chosen.stretches(peak(), length, made, clickShards));
+        return new LoadPlan(
+                seed,
+                start,
+                Population.atScale(scale, skew),
+                new Schedule(stretches),
+                chosen.voidDelaysMs(length),
+                new LoadPlan.Sending(new Format(ids, times), requestSize, threads(manualClock), part - 1, parts),
+                reads,
+                checkedAdvertisers);
+    }
+
+    private ClientOptions writer(ClusterOptions cluster, boolean manualClock) throws IOException {
+        int maxConnections = connections == null ? USUAL_MAX_CONNECTIONS : connections;
+        // A manual clock is closed loop, and this buffer is its window: up to 200 requests of about 200 bytes a click.
+        int bufferBytes =
+                manualClock ? Math.clamp(200L * 200 * requestSize, 1 << 20, 16 << 20) : REAL_CLOCK_BUFFER_BYTES;
+        return cluster.client()
+                .ioThreads(threads(manualClock))
+                .connections(connections == null ? 0 : connections, maxConnections)
+                .bufferBytes(bufferBytes)
+                .writeTimeout(WRITE_TIMEOUT);
+    }
+
+    /** A pair of threads is good for about 1.5 million attempts or 25,000 requests a second. */
+    private int threads(boolean manualClock) {
+        if (threads != null) {
+            return threads;
+        }
+        double pairs = manualClock ? 2 : peak() / parts * (1 / 1.5e6 + 1 / (25e3 * requestSize));
+        return Math.clamp(
+                (long) Math.ceil(pairs), 1, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+    }
+}
