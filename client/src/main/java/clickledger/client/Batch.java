@@ -1,5 +1,7 @@
 package clickledger.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 
 /** The items of one request, as lines of JSON. */
@@ -30,6 +32,12 @@ public final class Batch {
 
     public int size() {
         return lineEnds.length;
+    }
+
+    /** The request's body. */
+    @Override
+    public String toString() {
+        return new String(body, UTF_8);
     }
 
     /** A request body with only the items at these positions. */

@@ -140,10 +140,10 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void print(BenchResult result) {
-        if (result.sustained() != null) {
+        if (result.offeredPerSecond() != null) {
             output.line(
                     "sustained      %s: %,d of %,d attempts/s%s",
-                    result.sustained() ? "yes" : "NO",
+                    Boolean.TRUE.equals(result.sustained()) ? "yes" : "NO",
                     result.confirmedPerSecond(),
                     result.offeredPerSecond(),
                     Boolean.TRUE.equals(result.withinLimits()) ? ", within the latency limits" : "");

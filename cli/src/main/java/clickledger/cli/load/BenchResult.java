@@ -72,7 +72,7 @@ record BenchResult(
                 Math.round(usage.confirmed() / usage.seconds()),
                 rounded(usage.seconds()),
                 offeredPerSecond == null ? null : sustained,
-                offeredPerSecond == null || check == null ? null : withinLimits && check.exact(),
+                (offeredPerSecond == null || check == null) ? null : withinLimits && check.exact(),
                 check == null ? null : check.exact(),
                 cores == 0 || usage.confirmed() == 0
                         ? null

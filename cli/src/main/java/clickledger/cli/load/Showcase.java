@@ -29,7 +29,7 @@ record Showcase(JsonNode invoice, List<JsonNode> revisions) {
                 .values()
                 .stream()
                 .max(Comparator.comparingLong(Showcase::distinctReasons)
-                        .thenComparing(entries -> -Math.abs(entries.size() - MAX_REVISIONS)))
+                        .thenComparingInt(entries -> -Math.abs(entries.size() - MAX_REVISIONS)))
                 .orElseThrow();
         return new Showcase(invoice, revisions);
     }

@@ -1,0 +1,194 @@
+package clickledger.client;
+
+import static clickledger.client.StubNode.ALL_ACCEPTED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.client.Outcome.Status;
+import clickledger.client.StubNode.Answer;
+import clickledger.client.StubNode.Received;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ClickLedgerClientTest {
+    private static final Duration NEVER = Duration.ofHours(1);
+    private static final Answer UNAVAILABLE = new Answer(503, "{\"detail\":\"no quorum\"}");
+
+    @Test
+    void sendsFullBatchesAndTheRestOnClose() throws IOException {
+        try (StubNode node = StubNode.answering(ALL_ACCEPTED)) {
+            List<CompletableFuture<Outcome>> outcomes;
+            try (ClickLedgerClient client = ClickLedgerClient.to(node.url())
+                    .token("secret")
+                    .batching(2, NEVER)
+                    .open()) {
+                outcomes = submit(client, "a", "b", "c");
+            }
+            assertThat(outcomes).allMatch(outcome -> outcome.resultNow().status() == Status.ACCEPTED);
+            assertThat(node.received)
+                    .map(Received::clickIds)
+                    .containsExactlyInAnyOrder(List.of("a", "b"), List.of("c"));
+            assertThat(node.received).map(Received::authorization).containsOnly("Bearer secret");
+        }
+    }
+
+    @Test
+    void repeatsOnlyTheItemsToRetryAndKeepsEachOutcomeWithItsItem() throws IOException {
+        Answer mixed = new Answer(503, """
+                {"results": [{"index": 1, "status": "retry", "code": "unknown"},
+                             {"index": 2, "status": "rejected", "code": "too_old", "detail": "31 h old"},
+                             {"index": 3, "status": "retry", "code": "unavailable"}]}""");
+        Answer second = new Answer(200, "{\"results\": [{\"index\": 0, \"status\": \"duplicate\"}]}");
+        try (StubNode node = StubNode.answering(mixed, UNAVAILABLE, second);
+                ClickLedgerClient client =
+                        ClickLedgerClient.to(node.url()).batching(4, NEVER).open()) {
+            assertThat(submit(client, "a", "b", "c", "d"))
+                    .map(CompletableFuture::join)
+                    .containsExactly(
+                            Outcome.ACCEPTED,
+                            new Outcome(Status.DUPLICATE, null, null),
+                            new Outcome(Status.REJECTED, "too_old", "31 h old"),
+                            Outcome.ACCEPTED);
+            assertThat(node.received)
+                    .map(Received::clickIds)
+                    .containsExactly(List.of("a", "b", "c", "d"), List.of("b", "d"), List.of("b", "d"));
+        }
+    }
+
+    @Test
+    void handsAnItemBackWhenTimeIsUp() throws IOException {
+        try (StubNode node = StubNode.answering(UNAVAILABLE);
+                ClickLedgerClient client = ClickLedgerClient.to(node.url())
+                        .writeTimeout(Duration.ofMillis(200))
+                        .open()) {
+            assertThat(client.submit(click("a")).join())
+                    .isEqualTo(new Outcome(Status.RETRY, "unknown", "no quorum (HTTP 503)"));
+        }
+    }
+
+    @Test
+    void takesNeitherAWrongTokenNorAStrangersOkForAConfirmation() throws IOException {
+        try (StubNode node = StubNode.answering(
+                        new Answer(401, "{\"detail\":\"unknown token\"}"), new Answer(200, "<html>welcome"));
+                ClickLedgerClient client = ClickLedgerClient.to(node.url()).open()) {
+            assertThatThrownBy(client.submit(click("a"))::join).hasRootCauseMessage("unknown token (HTTP 401)");
+            assertThatThrownBy(client.submit(click("b"))::join).hasRootCauseInstanceOf(ApiException.class);
+            assertThat(node.received).hasSize(2);
+        }
+    }
+
+    @Test
+    void leavesAPausedNodeWithoutWaitingForItsRequestsToTimeOut() throws IOException {
+        // Like a stopped process, a socket that nobody accepts from takes connections and never answers.
+        try (ServerSocket paused = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+                StubNode healthy = StubNode.answering(ALL_ACCEPTED);
+                ClickLedgerClient client = ClickLedgerClient.to(
+                                "http://127.0.0.1:" + paused.getLocalPort(), healthy.url())
+                        .readTimeout(NEVER)
+                        .open()) {
+            Stream.generate(() -> client.getAsync("/v1/status"))
+                    .limit(4)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            assertThat(healthy.received).hasSize(4);
+        }
+    }
+
+    @Test
+    void movesOnFromANodeThatIsDown() throws IOException {
+        try (StubNode healthy = StubNode.answering(ALL_ACCEPTED);
+                ClickLedgerClient client = ClickLedgerClient.to(stoppedNode(), healthy.url())
+                        .batching(1, NEVER)
+                        .open()) {
+            assertThat(submit(client, "a", "b", "c", "d"))
+                    .map(CompletableFuture::join)
+                    .allMatch(Outcome::confirmed);
+            assertThat(healthy.received).flatMap(Received::clickIds).containsExactlyInAnyOrder("a", "b", "c", "d");
+        }
+    }
+
+    @Test
+    void aReadNamesTheAddressThatItCannotReach() throws IOException {
+        String url = stoppedNode();
+        try (ClickLedgerClient client =
+                ClickLedgerClient.to(url).readTimeout(NEVER).open()) {
+            assertThatThrownBy(() -> client.get("/v1/status"))
+                    .isInstanceOf(ApiException.class)
+                    .hasMessageStartingWith("cannot connect to " + url);
+        }
+    }
+
+    @Test
+    void aWriterWaitsWhileTheBufferIsFull() throws Exception {
+        CompletableFuture<Answer> gate = new CompletableFuture<>();
+        try (StubNode node = new StubNode(_ -> gate.join());
+                ClickLedgerClient client =
+                        ClickLedgerClient.to(node.url()).bufferBytes(10).open()) {
+            client.submit(click("a"));
+            Thread writer = Thread.ofPlatform().start(() -> client.submit(click("b")));
+            while (writer.getState() != Thread.State.WAITING || node.received.isEmpty()) {
+                assertThat(writer.isAlive()).isTrue();
+                Thread.onSpinWait();
+            }
+            gate.complete(ALL_ACCEPTED);
+            writer.join();
+            client.flush();
+            assertThat(node.received).map(Received::clickIds).containsExactly(List.of("a"), List.of("b"));
+        }
+    }
+
+    @Test
+    void followsCursorsAndRepeatsAReadButNotAPost() throws IOException {
+        try (StubNode node = StubNode.answering(
+                        new Answer(200, "{\"ads\": [1, 2], \"next_cursor\": \"a+b\"}"),
+                        UNAVAILABLE,
+                        new Answer(200, "{\"ads\": [3], \"next_cursor\": null}"),
+                        UNAVAILABLE);
+                ClickLedgerClient client = ClickLedgerClient.to(node.url()).open()) {
+            assertThat(client.list("/v1/ads?limit=2", "ads").map(ad -> ad.asInt()))
+                    .containsExactly(1, 2, 3);
+            assertThatThrownBy(() -> client.post("/v1/tokens", Map.of())).hasMessage("no quorum (HTTP 503)");
+            String secondPage = "/v1/ads?limit=2&cursor=a%2Bb";
+            assertThat(node.received)
+                    .map(Received::target)
+                    .containsExactly("/v1/ads?limit=2", secondPage, secondPage, "/v1/tokens");
+        }
+    }
+
+    @Test
+    void aBatchRefusesLinesThatWouldShiftTheResults() {
+        Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+        for (String line : List.of("", " ", "{}\n{}")) {
+            assertThatThrownBy(() -> batch.addJson(line.getBytes(UTF_8), 0, line.length()))
+                    .isInstanceOf(IllegalArgumentException.class);
+        }
+        IntStream.range(0, Batch.MAX_ITEMS).forEach(_ -> batch.addJson("{}".getBytes(UTF_8), 0, 2));
+        assertThat(batch.hasRoomFor(2)).isFalse();
+    }
+
+    private static String stoppedNode() throws IOException {
+        try (StubNode node = StubNode.answering(ALL_ACCEPTED)) {
+            return node.url();
+        }
+    }
+
+    private static List<CompletableFuture<Outcome>> submit(ClickLedgerClient client, String... ids) {
+        return Stream.of(ids).map(id -> client.submit(click(id))).toList();
+    }
+
+    private static Click click(String id) {
+        return new Click(id, 17, 4211, Instant.parse("2027-01-05T12:00:00Z"), 250_000, "line\nbreak");
+    }
+}

@@ -1,0 +1,68 @@
+package clickledger.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/** A scripted node on a free port of the loopback address. It passes health checks, and records the other requests. */
+final class StubNode implements AutoCloseable {
+    static final Answer ALL_ACCEPTED = new Answer(200, "{\"results\":[]}");
+
+    record Received(String target, String authorization, String body) {
+        List<String> clickIds() {
+            return body.lines()
+                    .map(line -> Json.MAPPER.readTree(line).get("click_id").asString())
+                    .toList();
+        }
+    }
+
+    record Answer(int status, String body) {}
+
+    final List<Received> received = new CopyOnWriteArrayList<>();
+    private final HttpServer server;
+
+    StubNode(Function<Received, Answer> script) throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.createContext("/health/ready", exchange -> reply(exchange, new Answer(200, "{}")));
+        server.createContext("/v1", exchange -> {
+            Received request = new Received(
+                    exchange.getRequestURI().toString(),
+                    exchange.getRequestHeaders().getFirst("Authorization"),
+                    new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            received.add(request);
+            reply(exchange, script.apply(request));
+        });
+        server.start();
+    }
+
+    /** Gives these answers in turn, and then the last one for ever. */
+    static StubNode answering(Answer... answers) throws IOException {
+        int[] next = {0};
+        return new StubNode(_ -> answers[Math.min(next[0]++, answers.length - 1)]);
+    }
+
+    String url() {
+        return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private static void reply(HttpExchange exchange, Answer answer) throws IOException {
+        byte[] body = answer.body.getBytes(UTF_8);
+        exchange.sendResponseHeaders(answer.status, body.length);
+        exchange.getResponseBody().write(body);
+        exchange.close();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+}
