@@ -40,6 +40,9 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Long> MEMORY_HEAP = bytes("memory.heap", "");
     public static final Setting<Long> MEMORY_IDS = bytes("memory.ids", "");
     public static final Setting<Long> DISK_RESERVE = bytes("disk.reserve", "1g");
+    public static final Setting<Long> LOG_KEEP = bytes("log.keep", "512m");
+    public static final Setting<Long> COPY_RATE = bytes("copy.rate", "256m");
+    public static final Setting<Long> SCRUB_RATE = bytes("scrub.rate", "16m");
     public static final Setting<Integer> RECOUNT_THREADS = number("recount.threads", "", 1, 256);
     public static final Setting<Long> RECOUNT_MEMORY = bytes("recount.memory", "1g");
     public static final Setting<Long> RECOUNT_SPILL = bytes("recount.spill", "32g");
@@ -62,7 +65,10 @@ public record Setting<T>(String name, String fallback, String expected, Function
             RECOUNT_THREADS,
             RECOUNT_MEMORY,
             RECOUNT_SPILL,
-            DISK_RESERVE);
+            DISK_RESERVE,
+            LOG_KEEP,
+            COPY_RATE,
+            SCRUB_RATE);
 
     /** Who ends the TLS connections of clients. */
     public enum TlsEnd {

@@ -2,6 +2,7 @@ package clickledger.cluster.host;
 
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,6 +12,12 @@ public interface ReplicaHost extends AutoCloseable {
     CompletableFuture<?> handle(ShardId shard, Request<?> request);
 
     List<ReplicaReport> reports();
+
+    /** Where the shard's replica on this node keeps a file, for readers that need a path. */
+    Path file(ShardId shard, String name);
+
+    /** Has a file checked, and repaired if need be, that a reader outside the replica found damaged. */
+    void reportDamage(ShardId shard, String name);
 
     /** Passes on the leadership of every shard that this node leads, before a planned stop. */
     CompletableFuture<?> handOverLeadership();

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -120,6 +121,14 @@ class RouterTest {
         public List<ReplicaReport> reports() {
             return List.of(new ReplicaReport(SHARD, true, true, term, 0, List.of(1, 2, 3)));
         }
+
+        @Override
+        public Path file(ShardId shard, String name) {
+            return Path.of(name);
+        }
+
+        @Override
+        public void reportDamage(ShardId shard, String name) {}
 
         @Override
         public CompletableFuture<?> handOverLeadership() {

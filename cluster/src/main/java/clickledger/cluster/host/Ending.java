@@ -1,0 +1,18 @@
+package clickledger.cluster.host;
+
+/** Why one run of a replica ends, which decides how the next begins. */
+sealed interface Ending {
+    /** The node is stopping. */
+    record Closed() implements Ending {}
+
+    record Failed(Throwable cause) implements Ending {}
+
+    /** It needs another replica's checkpoint, at or past {@code index}. */
+    record Behind(long index) implements Ending {}
+
+    /** Its identity must never vote again. */
+    record Retired(String why) implements Ending {}
+
+    /** The shard no longer wants a replica on this node. */
+    record Removed() implements Ending {}
+}

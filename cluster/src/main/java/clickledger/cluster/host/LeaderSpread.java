@@ -1,0 +1,74 @@
+package clickledger.cluster.host;
+
+import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.net.Peers;
+import clickledger.cluster.raft.Leadership;
+import clickledger.core.replica.ShardId;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Evens out the leaders of each kind of shard over the nodes. A lead moves if that narrows a gap, or if it goes home to
+ * the node that creation chose and widens none. So moves always come to an end.
+ */
+final class LeaderSpread {
+    /** A node that has just come back, or that comes and goes, is left alone. */
+    private static final long MIN_FIT_MS = 5000;
+
+    private static final long MOVE_GAP_MS = 1000;
+
+    private final NodeServices services;
+    private volatile boolean leaving;
+    private long nextLookMs = NodeServices.elapsedMs();
+    private final Map<ShardId, Long> nextLookMsByShard = new HashMap<>();
+
+    LeaderSpread(NodeServices services) {
+        this.services = services;
+    }
+
+    /** From now on this node's replicas pass their leads on, and take none that they can avoid. */
+    void leave() {
+        leaving = true;
+    }
+
+    boolean isLeaving() {
+        return leaving;
+    }
+
+    /** Names one move a second at most, so that each is announced before the next is weighed. */
+    synchronized Optional<PeerId> betterLeader(ShardId shard, Leadership leadership) {
+        long nowMs = NodeServices.elapsedMs();
+        if (nowMs < nextLookMs || nowMs < nextLookMsByShard.getOrDefault(shard, nowMs)) {
+            return Optional.empty();
+        }
+        nextLookMsByShard.put(
+                shard, nowMs + MOVE_GAP_MS + ThreadLocalRandom.current().nextLong(MOVE_GAP_MS));
+        Map<Integer, Long> leads = leads(shard.kind());
+        long own = leads.getOrDefault(services.self(), 0L);
+        List<Integer> founders = services.placement().nodes(shard);
+        Optional<PeerId> better = leadership.successors(MIN_FIT_MS).stream()
+                .filter(peer ->
+                        own - leads.getOrDefault(peer.node(), 0L) >= (founders.indexOf(peer.node()) == 0 ? 1 : 2))
+                .min(Comparator.comparing((PeerId peer) -> leads.getOrDefault(peer.node(), 0L))
+                        .thenComparing(peer -> founders.indexOf(peer.node()) != 0));
+        if (better.isPresent()) {
+            nextLookMs = nowMs + MOVE_GAP_MS;
+        }
+        return better;
+    }
+
+    private Map<Integer, Long> leads(ShardId.Kind kind) {
+        Map<Integer, Long> leads = new HashMap<>();
+        for (Peers.NodeView node : services.peers().nodes()) {
+            long count = node.replicas().stream()
+                    .filter(replica -> replica.leading() && replica.shard().kind() == kind)
+                    .count();
+            leads.put(node.member().id(), count);
+        }
+        return leads;
+    }
+}

@@ -1,0 +1,17 @@
+package clickledger.cluster.host;
+
+import clickledger.cluster.raft.LogBase;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Checkpoint;
+import java.util.List;
+
+/** A checkpoint as it is stored and sent: the replica's state and files, and its place in the log. */
+record Manifest(LogBase base, byte[] state, List<FileRef> files) {
+    long index() {
+        return base.index();
+    }
+
+    Checkpoint checkpoint() {
+        return new Checkpoint(base.index(), state, files);
+    }
+}

@@ -1,0 +1,98 @@
+package clickledger.cluster.host;
+
+import clickledger.cluster.raft.RaftMember;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * ReadIndex for one term of leadership, on the loop. A read waits for a round of heartbeats that starts after it came,
+ * and for the entries that were committed by then. All the reads that come during one round share the next.
+ */
+final class ReadBarriers {
+    /** Caps what a flood of reads can spend on heartbeats. */
+    private static final long MIN_ROUND_GAP_MS = 3;
+
+    private final RaftMember member;
+    private final ThreadLoop loop;
+    private final long term;
+    private final ArrayDeque<Round> unapplied = new ArrayDeque<>();
+    private List<CompletableFuture<Done>> waiting = new ArrayList<>();
+    private boolean busy;
+    private boolean ended;
+    private long lastRoundMs;
+    private long appliedIndex;
+
+    private record Round(long readIndex, List<CompletableFuture<Done>> reads) {}
+
+    ReadBarriers(RaftMember member, ThreadLoop loop, long term, long appliedIndex) {
+        this.member = member;
+        this.loop = loop;
+        this.term = term;
+        this.appliedIndex = appliedIndex;
+        lastRoundMs = loop.elapsedMs() - MIN_ROUND_GAP_MS;
+    }
+
+    long term() {
+        return term;
+    }
+
+    CompletableFuture<Done> add() {
+        CompletableFuture<Done> read = new CompletableFuture<>();
+        waiting.add(read);
+        scheduleRound();
+        return read;
+    }
+
+    void applied(long index) {
+        appliedIndex = index;
+        while (!unapplied.isEmpty() && unapplied.getFirst().readIndex() <= index) {
+            unapplied.removeFirst().reads().forEach(read -> read.complete(Done.DONE));
+        }
+    }
+
+    void end() {
+        ended = true;
+        unapplied.forEach(round -> refuse(round.reads()));
+        unapplied.clear();
+        refuse(takeWaiting());
+    }
+
+    private void scheduleRound() {
+        if (!busy && !waiting.isEmpty()) {
+            busy = true;
+            loop.schedule(Math.max(0, lastRoundMs + MIN_ROUND_GAP_MS - loop.elapsedMs()), this::startRound);
+        }
+    }
+
+    private void startRound() {
+        lastRoundMs = loop.elapsedMs();
+        Round round = new Round(member.commitIndex(), takeWaiting());
+        member.leadership().confirm(term).thenAccept(confirmed -> loop.execute(() -> endRound(round, confirmed)));
+    }
+
+    private void endRound(Round round, boolean confirmed) {
+        busy = false;
+        if (confirmed && !ended) {
+            unapplied.add(round);
+            applied(appliedIndex);
+        } else {
+            refuse(round.reads());
+        }
+        scheduleRound();
+    }
+
+    private List<CompletableFuture<Done>> takeWaiting() {
+        List<CompletableFuture<Done>> taken = waiting;
+        waiting = new ArrayList<>();
+        return taken;
+    }
+
+    private static void refuse(List<CompletableFuture<Done>> reads) {
+        Refusal refusal = new Refusal(Refusal.Code.NOT_LEADER, "this replica cannot show that it still leads");
+        reads.forEach(read -> read.completeExceptionally(refusal));
+    }
+}

@@ -1,0 +1,132 @@
+package clickledger.cluster.host;
+
+import clickledger.cluster.config.Setting;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads all that the node's replicas store, slowly and for ever, and repairs what is damaged while the other copies
+ * are still sound. Files that a reader has found damaged go first.
+ */
+final class Scrubber {
+    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+    private static final long REST_MS = 10_000;
+    private static final long STEP_MS = 200;
+
+    private final NodeServices services;
+    private final Collection<ReplicaKeeper> keepers;
+    private final Pacer pacer;
+    private final ArrayDeque<Check> pass = new ArrayDeque<>();
+    private long nextPassMs = NodeServices.elapsedMs();
+
+    private interface Check {
+        void run() throws IOException;
+    }
+
+    Scrubber(NodeServices services, Collection<ReplicaKeeper> keepers) {
+        this.services = services;
+        this.keepers = keepers;
+        pacer = new Pacer(services.config().settings().get(Setting.SCRUB_RATE));
+    }
+
+    /** Works for a short while, or for one file. */
+    void step() throws IOException {
+        for (ReplicaRun run : runs()) {
+            for (String name : List.copyOf(run.suspects)) {
+                checkSuspect(run, name);
+            }
+        }
+        if (pass.isEmpty() && NodeServices.elapsedMs() >= nextPassMs) {
+            runs().forEach(this::plan);
+        }
+        long endMs = NodeServices.elapsedMs() + STEP_MS;
+        while (!pass.isEmpty() && NodeServices.elapsedMs() < endMs) {
+            nextPassMs = NodeServices.elapsedMs() + REST_MS;
+            pass.removeFirst().run();
+        }
+    }
+
+    private List<ReplicaRun> runs() {
+        return keepers.stream()
+                .flatMap(keeper -> Optional.ofNullable(keeper.run()).stream())
+                .filter(run -> !run.ending.isDone())
+                .toList();
+    }
+
+    private void plan(ReplicaRun run) {
+        IntConsumer pace = pacer.until(run.ending::isDone);
+        pass.add(() -> checkLogAndManifest(run, pace));
+        for (FileRef file : files(run)) {
+            pass.add(() -> {
+                if (!run.ending.isDone()
+                        && !run.folder.holdsIntact(file, pace)
+                        && files(run).contains(file)) {
+                    repair(run, file);
+                }
+            });
+        }
+    }
+
+    private void checkLogAndManifest(ReplicaRun run, IntConsumer pace) throws IOException {
+        if (run.ending.isDone()) {
+            return;
+        }
+        if (run.folder.restoreManifest()) {
+            LOG.warn("{}: its checkpoint was damaged on disk, and has been written again", run.shard);
+        }
+        if (!run.folder.log().isSound(pace)) {
+            run.failed(new IOException("a log segment is damaged"));
+        }
+    }
+
+    private void checkSuspect(ReplicaRun run, String name) {
+        Optional<FileRef> listed =
+                files(run).stream().filter(file -> file.name().equals(name)).findFirst();
+        if (listed.isEmpty()) {
+            // No checkpoint names it yet, so replaying the log will write it again.
+            run.failed(new DamagedFileException(name, "a reader found it so"));
+            return;
+        }
+        if (!run.folder.holdsIntact(listed.get(), services.catchUpPace().until(run.ending::isDone))) {
+            repair(run, listed.get());
+        }
+        if (!run.ending.isDone()) {
+            run.files.forget(name);
+            run.suspects.remove(name);
+        }
+    }
+
+    /** A replica stops for a damaged file only if that can cure it. Otherwise it serves what it can. */
+    private void repair(ReplicaRun run, FileRef file) {
+        FileCopier copier = new FileCopier(
+                services, run.shard, run.files, services.catchUpPace().until(run.ending::isDone));
+        if (run.loop.offLoop(() -> copier.copyFromAny(file, 0))) {
+            LOG.warn("{}: {} was damaged, and has been copied again from another replica", run.shard, file.name());
+            return;
+        }
+        Manifest own = run.folder.manifest();
+        boolean curable = own != null
+                && own.files().contains(file)
+                && copier.newestCheckpoint(own.index())
+                        .filter(offer -> !offer.manifest().files().contains(file))
+                        .isPresent();
+        if (curable) {
+            run.failed(new DamagedFileException(file.name(), "no other replica has the same file"));
+        } else if (files(run).contains(file)) {
+            LOG.error("{}: {} is damaged, and no replica in reach can repair it yet", run.shard, file.name());
+        }
+    }
+
+    private static List<FileRef> files(ReplicaRun run) {
+        Manifest manifest = run.folder.manifest();
+        return manifest == null ? List.of() : manifest.files();
+    }
+}

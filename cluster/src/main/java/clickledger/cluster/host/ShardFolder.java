@@ -1,0 +1,150 @@
+package clickledger.cluster.host;
+
+import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.raft.LogFolder;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.zip.CRC32C;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Where one replica keeps its identity, log, checkpoint and files. */
+final class ShardFolder {
+    private static final int FORMAT = 1;
+
+    private final Path root;
+    private volatile @Nullable Manifest manifest;
+
+    ShardFolder(Path dataDir, ShardId shard) {
+        root = dataDir.resolve(shard.toString());
+    }
+
+    boolean exists() {
+        return Files.isDirectory(root);
+    }
+
+    boolean hasLog() {
+        return Files.isDirectory(root.resolve("log"));
+    }
+
+    Path files() {
+        return root.resolve("files");
+    }
+
+    LogFolder log() {
+        return new LogFolder(root.resolve("log"));
+    }
+
+    /** @throws DamagedFileException if it is there but unreadable */
+    Optional<PeerId> readIdentity() throws IOException {
+        return Durable.read(root.resolve("identity"), FORMAT, PeerId.class);
+    }
+
+    /** Forgets the log and the vote. The checkpoint stays, because it holds only committed entries. */
+    void assume(PeerId identity) throws IOException {
+        Durable.createDirectories(root);
+        remove("identity");
+        log().erase();
+        Durable.write(root.resolve("identity"), FORMAT, identity);
+    }
+
+    /** The checkpoint last read or written, unless a copy is replacing its files. */
+    @Nullable
+    Manifest manifest() {
+        return manifest;
+    }
+
+    /** @throws DamagedFileException if it is there but unreadable */
+    @Nullable
+    Manifest readManifest() throws IOException {
+        manifest = null;
+        Manifest stored =
+                Durable.read(root.resolve("checkpoint"), FORMAT, Manifest.class).orElse(null);
+        manifest = isCopying() ? null : stored;
+        return stored;
+    }
+
+    /** Writes the manifest again if the stored one is not sound, and says whether it had to. */
+    synchronized boolean restoreManifest() throws IOException {
+        Manifest known = manifest;
+        boolean lost;
+        try {
+            lost = known != null
+                    && Durable.read(root.resolve("checkpoint"), FORMAT, Manifest.class)
+                            .isEmpty();
+        } catch (DamagedFileException _) {
+            lost = true;
+        }
+        if (lost && known != null) {
+            writeManifest(known);
+        }
+        return lost;
+    }
+
+    synchronized void writeManifest(Manifest next) throws IOException {
+        Durable.write(root.resolve("checkpoint"), FORMAT, next);
+        remove("copying");
+        manifest = next;
+    }
+
+    synchronized void dropManifest() throws IOException {
+        manifest = null;
+        remove("checkpoint");
+        remove("copying");
+    }
+
+    /** From now until the next manifest, a file may hold another replica's bytes under a name that ours uses. */
+    synchronized void beginCopy() throws IOException {
+        manifest = null;
+        Durable.replace(root.resolve("copying"), new byte[0]);
+    }
+
+    boolean isCopying() {
+        return Files.exists(root.resolve("copying"));
+    }
+
+    boolean hasSizeOf(FileRef file) {
+        Path path = files().resolve(file.name());
+        return Files.isRegularFile(path) && path.toFile().length() == file.sizeBytes();
+    }
+
+    /** Reads the whole file, telling {@code pace} of each piece. */
+    boolean holdsIntact(FileRef file, IntConsumer pace) {
+        if (!hasSizeOf(file)) {
+            return false;
+        }
+        CRC32C crc = new CRC32C();
+        byte[] piece = new byte[Math.clamp(file.sizeBytes(), 1, 1 << 20)];
+        try (InputStream in = Files.newInputStream(files().resolve(file.name()))) {
+            for (int read = in.read(piece); read >= 0; read = in.read(piece)) {
+                crc.update(piece, 0, read);
+                pace.accept(read);
+            }
+        } catch (IOException _) {
+            return false;
+        }
+        return (int) crc.getValue() == file.crc32c();
+    }
+
+    void delete() throws IOException {
+        if (exists()) {
+            remove("identity");
+            dropManifest();
+            FileUtils.deleteFully(root);
+        }
+    }
+
+    private void remove(String name) throws IOException {
+        if (Files.deleteIfExists(root.resolve(name))) {
+            Durable.syncDirectory(root);
+        }
+    }
+}

@@ -1,0 +1,292 @@
+package clickledger.cluster.raft;
+
+import clickledger.cluster.identity.PeerId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's stream of entries and heartbeats to one follower, for one term. Unlike Ratis's appenders it has no thread:
+ * whoever adds an entry or receives a reply sends the next append. One append is in flight at a time, and heartbeats
+ * pass it on their own lane.
+ */
+final class FollowerLink extends LogAppenderBase {
+    private static final int MAX_APPEND_BYTES = 4 << 20;
+    private static final int MAX_APPEND_ENTRIES = 2048;
+    private static final int MAX_UNANSWERED_HEARTBEATS = 32;
+
+    /** A follower this close to the end is served from memory. One further back may need the disk. */
+    private static final int CACHED_ENTRIES = 2;
+
+    final TransportRpc rpc;
+    final PeerId peer;
+    final long term;
+    private final RaftRpcRequestProto header;
+    private final AtomicBoolean appending = new AtomicBoolean();
+    private final AtomicInteger unansweredHeartbeats = new AtomicInteger();
+    private volatile boolean running;
+    private volatile boolean resting;
+    private volatile long resumeIndex;
+    private volatile long appendedMs;
+    private volatile long answeredMs = RaftTiming.elapsedMs();
+    private volatile long unfitMs = answeredMs;
+    private volatile boolean fit;
+    private volatile boolean diskLow;
+
+    FollowerLink(TransportRpc rpc, RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        super(server, state, follower);
+        this.rpc = rpc;
+        peer = PeerId.parse(follower.getId().toString());
+        term = server.getInfo().getCurrentTerm();
+        header = RaftRpcRequestProto.newBuilder()
+                .setRequestorId(server.getId().toByteString())
+                .setReplyId(follower.getId().toByteString())
+                .setRaftGroupId(RaftMember.GROUP_PROTO)
+                .build();
+    }
+
+    @Override
+    public void start() {
+        // Offering the last entry makes the follower say where its log ends, even a newcomer of an idle group.
+        getFollower().setNextIndex(getRaftLog().getNextIndex() - 1);
+        getFollower().setAttemptedToInstallSnapshot();
+        running = true;
+        rpc.links.add(this);
+        tick();
+    }
+
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        running = false;
+        rpc.links.remove(this);
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
+    }
+
+    @Override
+    public boolean isRunning() {
+        return running && getServer().getInfo().getCurrentTerm() == term;
+    }
+
+    /** Ratis calls this when an entry is added, and when the commit index rises. */
+    @Override
+    public void notifyLogAppender() {
+        rpc.owner.committed();
+        pump();
+    }
+
+    @Override
+    public void run() {
+        throw new UnsupportedOperationException("this appender has no thread");
+    }
+
+    @Override
+    public long getCallId() {
+        return 0;
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return Comparator.naturalOrder();
+    }
+
+    long silenceMs() {
+        return RaftTiming.elapsedMs() - answeredMs;
+    }
+
+    /** For how long the follower has been ready to take over, or -1 if it isn't. */
+    long fitForMs() {
+        boolean ready = fit && !resting && resumeIndex == 0 && silenceMs() < RaftTiming.MIN_ELECTION_MS;
+        return ready ? RaftTiming.elapsedMs() - unfitMs : -1;
+    }
+
+    boolean diskLow() {
+        return diskLow;
+    }
+
+    void tick() {
+        if (RaftTiming.elapsedMs() - appendedMs >= RaftTiming.HEARTBEAT_MS / 2 || resting) {
+            heartbeat();
+        }
+    }
+
+    /** Gives true if the follower was still in this term, or an earlier one, when it answered. */
+    CompletableFuture<Boolean> heartbeat() {
+        if (unansweredHeartbeats.get() > MAX_UNANSWERED_HEARTBEATS || !isRunning()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        unansweredHeartbeats.incrementAndGet();
+        return CompletableFuture.completedFuture(RaftCall.Kind.HEARTBEAT)
+                .thenCompose(kind -> send(kind, getPrevious(getFollower().getMatchIndex() + 1), List.of()))
+                .thenApply(this::heartbeatAnswered)
+                .exceptionally(_ -> false)
+                .whenComplete((_, _) -> unansweredHeartbeats.decrementAndGet());
+    }
+
+    private boolean heartbeatAnswered(AppendEntriesReplyProto reply) {
+        if (reply.getResult() == AppendResult.NOT_LEADER) {
+            return false;
+        }
+        if (resumeIndex > 0 && getPrevious(reply.getFollowerCommit() + 1) != null) {
+            getFollower().setNextIndex(reply.getFollowerCommit() + 1);
+            matched(reply.getFollowerCommit());
+            resumeIndex = 0;
+        } else if (resumeIndex > 0) {
+            resumeIndex = firstSendableIndex();
+        }
+        resting = false;
+        pump();
+        return true;
+    }
+
+    private void pump() {
+        try {
+            while (hasWork() && appending.compareAndSet(false, true)) {
+                if (!hasWork()) {
+                    appending.set(false);
+                } else if (getRaftLog().getNextIndex() - getFollower().getNextIndex() <= CACHED_ENTRIES) {
+                    append();
+                } else {
+                    rpc.network.blocking.execute(this::append);
+                }
+            }
+        } catch (RuntimeException e) {
+            rpc.owner.failed(e);
+        }
+    }
+
+    private boolean hasWork() {
+        return isRunning() && !resting && resumeIndex == 0 && getRaftLog().isOpened() && hasAppendEntries();
+    }
+
+    private void append() {
+        CompletableFuture.completedFuture(getFollower().getNextIndex())
+                .thenCompose(this::appendFrom)
+                .whenComplete((_, failure) -> {
+                    // After a failure, the next answered heartbeat tries again.
+                    resting = failure != null;
+                    appending.set(false);
+                    pump();
+                });
+    }
+
+    private CompletableFuture<Void> appendFrom(long firstIndex) {
+        TermIndex previous = getPrevious(firstIndex);
+        List<LogEntryProto> entries = previous == null && firstIndex > 0 ? List.of() : read(firstIndex);
+        if (entries.isEmpty()) {
+            resumeIndex = firstSendableIndex();
+            return CompletableFuture.completedFuture(null);
+        }
+        appendedMs = RaftTiming.elapsedMs();
+        return send(RaftCall.Kind.APPEND, previous, entries).thenAccept(reply -> appendAnswered(firstIndex, reply));
+    }
+
+    private void appendAnswered(long firstIndex, AppendEntriesReplyProto reply) {
+        if (reply.getResult() == AppendResult.SUCCESS) {
+            getFollower().setNextIndex(reply.getMatchIndex() + 1);
+            matched(reply.getMatchIndex());
+        } else if (reply.getResult() == AppendResult.INCONSISTENCY && reply.getNextIndex() != firstIndex) {
+            getFollower().setNextIndex(reply.getNextIndex());
+            // What the follower knows to be committed is the same in every log.
+            matched(Math.min(reply.getFollowerCommit(), reply.getNextIndex() - 1));
+        } else {
+            throw new IllegalStateException(peer + " refused entry " + firstIndex + ": " + reply.getResult());
+        }
+    }
+
+    private void matched(long index) {
+        if (isRunning() && getFollower().updateMatchIndex(index)) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
+    }
+
+    private long firstSendableIndex() {
+        long startIndex = getRaftLog().getStartIndex();
+        return startIndex == 0 || getPrevious(startIndex) != null ? startIndex : startIndex + 1;
+    }
+
+    /** Empty if the first entry has been trimmed. */
+    private List<LogEntryProto> read(long firstIndex) {
+        List<LogEntryProto> entries = new ArrayList<>();
+        long endIndex = Math.min(getRaftLog().getNextIndex(), firstIndex + MAX_APPEND_ENTRIES);
+        int sizeBytes = 0;
+        for (long index = firstIndex; index < endIndex && sizeBytes < MAX_APPEND_BYTES; index++) {
+            LogEntryProto entry = readEntry(index);
+            if (entry == null) {
+                break;
+            }
+            entries.add(entry);
+            sizeBytes += entry.getSerializedSize();
+        }
+        return entries;
+    }
+
+    private @Nullable LogEntryProto readEntry(long index) {
+        try {
+            return getRaftLog().get(index);
+        } catch (IOException e) {
+            if (isRunning() && index >= getRaftLog().getStartIndex()) {
+                rpc.owner.failed(e);
+            }
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> send(
+            RaftCall.Kind kind, @Nullable TermIndex previous, List<LogEntryProto> entries) {
+        long commitIndex = getRaftLog().getLastCommittedIndex();
+        long verifiedIndex = (previous == null ? -1 : previous.getIndex()) + entries.size();
+        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderTerm(term)
+                .setLeaderCommit(Math.min(commitIndex, verifiedIndex))
+                .setInitializing(getLeaderState().isFollowerBootstrapping(getFollower()))
+                .addAllEntries(entries);
+        if (previous != null) {
+            request.setPreviousLog(previous.toProto());
+        }
+        // Checked after the log was read: a deposed leader's log may already hold another leader's entries.
+        if (!isRunning()) {
+            throw new IllegalStateException("term " + term + " is over");
+        }
+        RaftCall call = new RaftCall(rpc.shard, kind, request.build().toByteArray(), commitIndex, resumeIndex);
+        return rpc.send(peer.node(), call).thenApply(this::answered);
+    }
+
+    private AppendEntriesReplyProto answered(RaftCall.Answer answer) {
+        AppendEntriesReplyProto reply;
+        try {
+            reply = AppendEntriesReplyProto.parseFrom(answer.proto());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        long nowMs = RaftTiming.elapsedMs();
+        if (!fit || !answer.fit() || nowMs - answeredMs > RaftTiming.MAX_ELECTION_MS) {
+            unfitMs = nowMs;
+        }
+        answeredMs = nowMs;
+        fit = answer.fit();
+        diskLow = answer.diskLow();
+        getFollower().updateLastRpcResponseTime();
+        if (reply.getResult() == AppendResult.NOT_LEADER && isRunning()) {
+            getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
+        }
+        return reply;
+    }
+}

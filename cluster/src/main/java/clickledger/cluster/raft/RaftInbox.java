@@ -1,0 +1,214 @@
+package clickledger.cluster.raft;
+
+import clickledger.cluster.identity.PeerId;
+import clickledger.core.replica.Refusal;
+import java.io.IOException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.function.CheckedSupplier;
+
+/**
+ * Hands other members' requests to Ratis, and checks what Ratis doesn't. An append within the current term touches no
+ * file on its way in, so it stays on the network thread. Anything else may wait for the disk, and gets another.
+ */
+final class RaftInbox implements AutoCloseable {
+    private static final int MAX_WAITING = 64;
+
+    private final RaftServer.Division division;
+    private final Promises promises;
+    private final RaftOwner owner;
+    private final Backlog backlog;
+    private final ThreadPoolExecutor slowLane;
+    private final AtomicBoolean appending = new AtomicBoolean();
+    private volatile long leaderCommitIndex = -1;
+    private volatile long leaderHeardMs = RaftTiming.elapsedMs();
+
+    RaftInbox(RaftServer.Division division, Promises promises, RaftOwner owner, Backlog backlog) {
+        this.division = division;
+        this.promises = promises;
+        this.owner = owner;
+        this.backlog = backlog;
+        slowLane = new ThreadPoolExecutor(
+                0,
+                1,
+                10,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_WAITING),
+                Thread.ofPlatform().name("raft-inbox").daemon().factory(),
+                (_, _) -> {
+                    throw unavailable("is waiting for its disk");
+                });
+    }
+
+    long leaderCommitIndex() {
+        return leaderCommitIndex;
+    }
+
+    long leaderSilenceMs() {
+        return RaftTiming.elapsedMs() - leaderHeardMs;
+    }
+
+    CompletableFuture<RaftCall.Answer> receive(int fromNode, RaftCall call) {
+        return attempt(() -> switch (call.kind()) {
+                    case APPEND, HEARTBEAT -> append(fromNode, call);
+                    case VOTE -> slowly(() -> vote(fromNode, call));
+                    case STAND -> slowly(() -> stand(fromNode, call));
+                })
+                .thenApply(proto -> new RaftCall.Answer(proto, owner.fitToLead(), owner.diskLow()));
+    }
+
+    @Override
+    public void close() {
+        slowLane.shutdown();
+    }
+
+    private CompletableFuture<byte[]> vote(int fromNode, RaftCall call) throws IOException {
+        RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.proto());
+        checkAddresses(fromNode, request.getServerRequest());
+        byte[] reply = division.getRaftServer().requestVote(request).toByteArray();
+        promises.keepBallot();
+        return CompletableFuture.completedFuture(reply);
+    }
+
+    private CompletableFuture<byte[]> stand(int fromNode, RaftCall call) throws IOException {
+        StartLeaderElectionRequestProto request = StartLeaderElectionRequestProto.parseFrom(call.proto());
+        checkAddresses(fromNode, request.getServerRequest());
+        return CompletableFuture.completedFuture(
+                division.getRaftServer().startLeaderElection(request).toByteArray());
+    }
+
+    private CompletableFuture<byte[]> append(int fromNode, RaftCall call) throws IOException {
+        CodedInputStream bytes = UnsafeByteOperations.unsafeWrap(call.proto()).newCodedInput();
+        bytes.enableAliasing(true);
+        AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);
+        checkAddresses(fromNode, request.getServerRequest());
+        if (call.kind() == RaftCall.Kind.HEARTBEAT) {
+            checkMemory(request);
+            return deliver(call, request);
+        }
+        if (owner.appliedIndex() < log().getLastCommittedIndex() && backlog.bytes() > owner.maxBacklogBytes()) {
+            throw unavailable("has too much to apply");
+        }
+        // Ratis fails on overlapping appends, which a retry or a new leader can cause.
+        if (!appending.compareAndSet(false, true)) {
+            throw unavailable("is still appending");
+        }
+        return attempt(() -> deliver(call, request)).whenComplete((_, _) -> appending.set(false));
+    }
+
+    private CompletableFuture<byte[]> deliver(RaftCall call, AppendEntriesRequestProto request) throws IOException {
+        long term = request.getLeaderTerm();
+        boolean routine = division.getInfo().getCurrentTerm() == term
+                && division.getInfo().isFollower()
+                && promises.isKept(term)
+                && firstConflict(request) < 0;
+        return routine ? store(call, request, -1) : slowly(() -> store(call, request, firstConflict(request)));
+    }
+
+    private CompletableFuture<byte[]> store(RaftCall call, AppendEntriesRequestProto request, long conflictIndex)
+            throws IOException {
+        boolean truncates = conflictIndex >= 0
+                && request.getLeaderTerm() >= division.getInfo().getCurrentTerm();
+        if (truncates) {
+            promises.beforeTruncating(conflictIndex);
+        }
+        return ((RaftServerAsynchronousProtocol) division)
+                .appendEntriesAsync(request)
+                .thenCompose(reply -> attempt(() -> {
+                    if (truncates) {
+                        promises.afterTruncating();
+                    }
+                    promises.keepBallot();
+                    stored(call, request, reply);
+                    return CompletableFuture.completedFuture(reply.toByteArray());
+                }));
+    }
+
+    private void stored(RaftCall call, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+        if (reply.getResult() == AppendResult.NOT_LEADER) {
+            return;
+        }
+        leaderHeardMs = RaftTiming.elapsedMs();
+        leaderCommitIndex = call.commitIndex();
+        if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() > 0) {
+            // Ratis acknowledges at once an entry that it has already queued, synced or not.
+            if (log().getFlushIndex() < reply.getMatchIndex()) {
+                throw unavailable("is still syncing");
+            }
+            promises.holds(reply.getMatchIndex());
+            backlog.add(call.proto().length);
+        }
+        if (log().getLastCommittedIndex() < call.resumeIndex() - 1) {
+            owner.needsCheckpoint(call.resumeIndex() - 1);
+        }
+        owner.committed();
+    }
+
+    /** Without this, a new incarnation would answer for the old one at the same node. */
+    private void checkAddresses(int fromNode, RaftRpcRequestProto header) {
+        if (!header.getReplyId().equals(division.getId().toByteString())
+                || PeerId.parse(header.getRequestorId().toStringUtf8()).node() != fromNode) {
+            throw unavailable("is not " + header.getReplyId().toStringUtf8());
+        }
+    }
+
+    /** A heartbeat names the last entry that this member acknowledged, which only a later leader could remove. */
+    private void checkMemory(AppendEntriesRequestProto heartbeat) {
+        long acknowledged =
+                heartbeat.hasPreviousLog() ? heartbeat.getPreviousLog().getIndex() : -1;
+        if (acknowledged >= log().getNextIndex()
+                && heartbeat.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+            owner.forgot("the leader knows that it once held entry " + acknowledged);
+            throw unavailable("has lost entries");
+        }
+    }
+
+    private long firstConflict(AppendEntriesRequestProto request) {
+        for (LogEntryProto entry : request.getEntriesList()) {
+            TermIndex held = log().getTermIndex(entry.getIndex());
+            if (held != null && held.getTerm() != entry.getTerm()) {
+                return entry.getIndex();
+            }
+        }
+        return -1;
+    }
+
+    private CompletableFuture<byte[]> slowly(CheckedSupplier<CompletableFuture<byte[]>, IOException> step) {
+        return CompletableFuture.completedFuture(step).thenComposeAsync(this::attempt, slowLane);
+    }
+
+    /** To the sender every failure means the same: try again. The member's own health is watched elsewhere. */
+    private CompletableFuture<byte[]> attempt(CheckedSupplier<CompletableFuture<byte[]>, IOException> step) {
+        CompletableFuture<byte[]> result;
+        try {
+            result = step.get();
+        } catch (IOException | RuntimeException e) {
+            result = CompletableFuture.failedFuture(e);
+        }
+        return result.exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)));
+    }
+
+    private RaftLog log() {
+        return division.getRaftLog();
+    }
+
+    private Refusal unavailable(String why) {
+        return new Refusal(Refusal.Code.UNAVAILABLE, division.getId() + " " + why);
+    }
+}

@@ -1,0 +1,226 @@
+package clickledger.cluster.raft;
+
+import clickledger.cluster.identity.MarkFile;
+import clickledger.cluster.identity.PeerId;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's part in its shard's Raft group, and all that the rest of the code sees of Ratis. Each has a Ratis
+ * server to itself, so that it can stop, be repaired and take a new identity while the node's other shards serve.
+ */
+public final class RaftMember implements AutoCloseable {
+    public static final int MAX_ENTRY_BYTES = 16 << 20;
+
+    static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
+    static final RaftGroupIdProto GROUP_PROTO =
+            RaftGroupIdProto.newBuilder().setId(GROUP.toByteString()).build();
+
+    final TransportRpc rpc;
+    final RaftInbox inbox;
+    private final PeerId self;
+    private final LogFolder folder;
+    private final Promises promises;
+    private final RatisHooks hooks;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final Leadership leadership;
+    private final Backlog backlog = new Backlog();
+    private final ClientId proposer = ClientId.randomId();
+    private volatile @Nullable ParsedVoters parsed;
+    private long lastFlushIndex;
+    private long lastFlushedMs = RaftTiming.elapsedMs();
+
+    /**
+     * What a member starts from.
+     *
+     * @param founders the group's first voters if {@code self} is one of them; otherwise empty, and it waits to be added
+     */
+    public record Origin(
+            PeerId self,
+            List<PeerId> founders,
+            LogFolder folder,
+            @Nullable LogBase base,
+            MarkFile.Slot mark) {}
+
+    private record ParsedVoters(RaftConfiguration source, Voters voters) {}
+
+    /** The folder must have been {@linkplain LogFolder#recover recovered}. */
+    public RaftMember(RaftNetwork network, ShardId shard, Origin origin, RaftOwner owner) throws IOException {
+        self = origin.self();
+        folder = origin.folder();
+        promises = new Promises(folder, origin.mark());
+        hooks = new RatisHooks(owner, promises, folder, origin.base());
+        rpc = new TransportRpc(network, shard, owner, promises);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(self.toString()))
+                .setGroup(RaftGroup.valueOf(GROUP, raftPeers(origin.founders())))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.of(folder.root(), origin.founders().indexOf(self) == 0))
+                .setParameters(rpc.asParameters())
+                .setStateMachine(hooks)
+                .build();
+        division = server.getDivision(GROUP);
+        inbox = new RaftInbox(division, promises, owner, backlog);
+        leadership = new Leadership(self, rpc, division, this::voters);
+    }
+
+    public void start() throws IOException {
+        server.start();
+        promises.keepBallot();
+        rpc.network.members.put(rpc.shard, this);
+    }
+
+    public PeerId self() {
+        return self;
+    }
+
+    public Leadership leadership() {
+        return leadership;
+    }
+
+    public long term() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    /** False once Ratis has closed itself: after an error, or on learning that this member was removed. */
+    public boolean isAlive() {
+        return division.getInfo().isAlive() && log().isOpened();
+    }
+
+    /** The latest in the log, committed or not. */
+    public Voters voters() {
+        RaftConfiguration latest = division.getRaftConf();
+        ParsedVoters known = parsed;
+        if (known == null || !known.source().equals(latest)) {
+            List<PeerId> current = peerIds(latest.getCurrentPeers());
+            known = new ParsedVoters(
+                    latest, new Voters(latest.getLogEntryIndex(), current, peerIds(latest.getPreviousPeers())));
+            parsed = known;
+        }
+        return known.voters();
+    }
+
+    /** Never past what this member has synced. */
+    public long commitIndex() {
+        return log().getLastCommittedIndex();
+    }
+
+    /** The commit index that a leader last sent, or -1. */
+    public long leaderCommitIndex() {
+        return inbox.leaderCommitIndex();
+    }
+
+    public long leaderSilenceMs() {
+        return inbox.leaderSilenceMs();
+    }
+
+    public long backlogBytes() {
+        return backlog.bytes();
+    }
+
+    /** Appends an entry if this member still leads in {@code term}, and says whether it did. One caller at a time. */
+    public boolean propose(long term, long proposalId, byte[] entry) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(proposer)
+                .setServerId(server.getId())
+                .setGroupId(GROUP)
+                .setCallId(proposalId)
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        hooks.beginProposal(term);
+        try {
+            // The server's own submit method goes through a thread pool, which may reorder.
+            ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+        } catch (IOException e) {
+            rpc.owner.failed(e);
+        }
+        return hooks.proposalAppended();
+    }
+
+    /** Reads a committed entry for the replica to apply. It may wait for the disk. */
+    public LogEntry take(long index) {
+        LogEntryProto entry;
+        try {
+            entry = log().get(index);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (entry == null) {
+            throw new IllegalStateException("committed entry " + index + " is not in the log");
+        }
+        // A leader acknowledges nothing, but its own copy counted towards the commit.
+        promises.holds(index);
+        backlog.take(entry.getSerializedSize(), index == commitIndex());
+        if (entry.hasConfigurationEntry()) {
+            return new LogEntry.Configuration(entry.getTerm(), entry.toByteArray());
+        }
+        StateMachineLogEntryProto data = entry.getStateMachineLogEntry();
+        long proposalId = data.getClientId().equals(proposer.toByteString()) ? data.getCallId() : -1;
+        return new LogEntry.Data(entry.getTerm(), data.getLogData().toByteArray(), proposalId);
+    }
+
+    /** Drops log segments that a durable checkpoint covers, but keeps about {@code keepBytes} for slow followers. */
+    public void trim(LogBase base, long keepBytes) throws IOException {
+        hooks.checkpointed(base);
+        long covered = Math.min(base.index(), hooks.passedIndex());
+        long index = Math.min(covered, folder.lastIndexBeyond(keepBytes));
+        if (index >= 0) {
+            log().purge(index);
+        }
+    }
+
+    /** Whether entries have waited for the disk for too long. For one thread, which asks regularly. */
+    public boolean isDiskStalled() {
+        long flushIndex = log().getFlushIndex();
+        if (flushIndex != lastFlushIndex || flushIndex + 1 >= log().getNextIndex()) {
+            lastFlushIndex = flushIndex;
+            lastFlushedMs = RaftTiming.elapsedMs();
+        }
+        return RaftTiming.elapsedMs() - lastFlushedMs >= RaftTiming.STALL_MS;
+    }
+
+    @Override
+    public void close() throws IOException {
+        rpc.network.members.remove(rpc.shard, this);
+        inbox.close();
+        division.close();
+        server.close();
+    }
+
+    static List<RaftPeer> raftPeers(List<PeerId> peers) {
+        return peers.stream()
+                .map(peer -> RaftPeer.newBuilder().setId(peer.toString()).build())
+                .toList();
+    }
+
+    private static List<PeerId> peerIds(Collection<RaftPeer> peers) {
+        return peers.stream().map(peer -> PeerId.parse(peer.getId().toString())).toList();
+    }
+
+    private RaftLog log() {
+        return division.getRaftLog();
+    }
+}

@@ -1,0 +1,23 @@
+package clickledger.cluster.raft;
+
+/** The intervals that decide how soon a lost leader is replaced. */
+final class RaftTiming {
+    static final long HEARTBEAT_MS = 100;
+    static final long MIN_ELECTION_MS = 300;
+    static final long MAX_ELECTION_MS = 500;
+
+    /** A leader that no majority has answered for this long steps down. */
+    static final long QUORUM_SILENCE_MS = 600;
+
+    /** A log that has synced nothing for this long, with entries waiting, is on a stalled disk. */
+    static final long STALL_MS = 500;
+
+    static final long URGENT_TIMEOUT_MS = 1000;
+    static final long APPEND_TIMEOUT_MS = 5000;
+
+    private RaftTiming() {}
+
+    static long elapsedMs() {
+        return System.nanoTime() / 1_000_000;
+    }
+}

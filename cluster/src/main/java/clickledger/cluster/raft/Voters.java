@@ -1,0 +1,33 @@
+package clickledger.cluster.raft;
+
+import clickledger.cluster.identity.PeerId;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A group's voters, as of the log entry at {@code index}.
+ *
+ * @param outgoing the voters before a change that is under way, who must agree too; otherwise empty
+ */
+public record Voters(long index, List<PeerId> current, List<PeerId> outgoing) {
+    public boolean contains(PeerId peer) {
+        return current.contains(peer) || outgoing.contains(peer);
+    }
+
+    public List<Integer> nodes() {
+        return Stream.concat(current.stream(), outgoing.stream())
+                .map(PeerId::node)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    boolean isQuorum(Predicate<PeerId> agrees) {
+        return isMajority(current, agrees) && (outgoing.isEmpty() || isMajority(outgoing, agrees));
+    }
+
+    private static boolean isMajority(List<PeerId> peers, Predicate<PeerId> agrees) {
+        return 2 * peers.stream().filter(agrees).count() > peers.size();
+    }
+}
