@@ -3,8 +3,13 @@ package clickledger.core.clicks;
 import clickledger.core.archive.Archive;
 import clickledger.core.archive.ArchiveFormat;
 import clickledger.core.archive.Listing;
+import clickledger.core.archive.SoundCopies;
+import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.RawSegment;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
@@ -12,6 +17,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.verdicts.VerdictStore;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +42,13 @@ public final class ClickShard implements Replica {
             SavedShard saved =
                     checkpoint == null ? SavedShard.initial(context.spec()) : SavedShard.decode(checkpoint.state());
             return new ClickShard(context, this, saved);
+        }
+
+        @Override
+        public void restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
+            SavedShard saved = SavedShard.decode(checkpoint.state());
+            ArchivedRows sound = new SoundCopies(files, archive, saved.archive(), lost);
+            ids.restore(spec, files, sound, Objects.requireNonNull(saved.ids()), lost);
         }
     }
 

@@ -1,9 +1,12 @@
 package clickledger.core.ids;
 
+import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
@@ -13,21 +16,19 @@ import org.jspecify.annotations.Nullable;
  * It owns the files whose names start with {@code ids-}, and deletes them itself.
  */
 public interface IdIndex extends AutoCloseable {
-    /** A valid attempt's event time is at most this long before its stamp. */
-    long MAX_AGE_MS = 24 * 3_600_000L;
-
-    /** A valid attempt's event time is at most this long after its stamp. */
-    long MAX_AHEAD_MS = 5 * 60_000L;
-
-    long HORIZON_MS = MAX_AGE_MS + MAX_AHEAD_MS;
-
     /** How long after its stamp {@link #history} still finds an attempt. */
-    long HISTORY_MS = 62 * MAX_AGE_MS;
+    long HISTORY_MS = 62 * BillingCalendar.DAY_MS;
 
     /** Opens indexes. */
     interface Factory {
         /** Starts from an {@link IdCheckpoint#state}, or empty. */
         IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state);
+
+        /**
+         * Writes lost files of a checkpoint again, byte for byte, from the archive. No index may be open on the store.
+         * It blocks, and skips the files that are not the index's and those that it has no source for.
+         */
+        void restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost);
     }
 
     /** Applies the rules to one attempt after another. It must not call the index. */

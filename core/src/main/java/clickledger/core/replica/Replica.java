@@ -1,5 +1,9 @@
 package clickledger.core.replica;
 
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.model.ClusterSpec;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +13,12 @@ public interface Replica {
     interface Factory {
         /** The checkpoint's files are present. The store may hold others too, which the replica keeps or deletes. */
         Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint);
+
+        /**
+         * The last resort for files of a checkpoint that no replica has: makes again those that follow from others.
+         * It blocks, and runs while the replica is stopped. The caller checks the files afterwards.
+         */
+        default void restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {}
     }
 
     /**

@@ -44,7 +44,7 @@ final class CuckooTable {
         memory = (arena == null ? Arena.ofAuto() : arena).allocate(bytes, Line.BYTES);
     }
 
-    /** Reads the hash's lines, so that a batch's cache misses overlap. */
+    /** Reads the hash's lines. The result means nothing. */
     int touch(long hash) {
         long first = firstLine(hash);
         return Line.count(memory, first) + Line.count(memory, otherLine(first, fingerprint(hash)));

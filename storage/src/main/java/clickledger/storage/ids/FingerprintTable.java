@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * again from its slice of each locator, so the loop never waits for more than a part or two. On the loop only.
  */
 final class FingerprintTable {
-    static final int DEFAULT_MAX_PART_LINES = 32 * 1024;
+    static final int DEFAULT_MAX_PART_LINES = 12 * 1024;
 
     private static final int MIN_LINES = 16;
     private static final int MAX_DEPTH = 16;
@@ -79,8 +79,13 @@ final class FingerprintTable {
         }
     }
 
-    int touch(long hash) {
-        return partOf(hash).table.touch(hash);
+    /** Reads the hashes' lines in one short loop, so that their cache misses overlap. The result means nothing. */
+    long touch(long[] hashes, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += partOf(hashes[i]).table.touch(hashes[i]);
+        }
+        return sum;
     }
 
     /** Gives the rolled segments that may hold the hash, in any order. Some may be expired or given twice. */

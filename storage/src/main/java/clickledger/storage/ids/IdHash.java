@@ -1,9 +1,6 @@
 package clickledger.storage.ids;
 
 import clickledger.core.model.ClickIds;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /**
  * The keyed hash of a packed click id. Locator files store it, so it never changes. A hash is the top {@link #BITS} bits
@@ -14,7 +11,6 @@ final class IdHash {
     static final int SPARE_BITS = Long.SIZE - BITS;
     static final long MASK = -1L << SPARE_BITS;
 
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     private final long leftKey;
@@ -38,20 +34,9 @@ final class IdHash {
         int end = offset + ClickIds.packedLength(packed, offset);
         long state = rightKey + packed[offset] * GOLDEN_RATIO;
         for (int at = offset + 1; at < end; at += 2 * Long.BYTES) {
-            state = fold(word(packed, at, end) ^ leftKey, word(packed, at + Long.BYTES, end) ^ state);
+            state = fold(Words.get(packed, at, end) ^ leftKey, Words.get(packed, at + Long.BYTES, end) ^ state);
         }
         return fold(state ^ finalKey, GOLDEN_RATIO) & mask;
-    }
-
-    private static long word(byte[] bytes, int at, int end) {
-        if (at + Long.BYTES <= end) {
-            return (long) LONGS.get(bytes, at);
-        }
-        long word = 0;
-        for (int i = end - 1; i >= at; i--) {
-            word = word << Byte.SIZE | (bytes[i] & 0xFF);
-        }
-        return word;
     }
 
     private static long fold(long left, long right) {

@@ -4,9 +4,6 @@ import clickledger.core.ids.Decision;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * attempts and the duplicates that a later one in the segment replaced, so a flood of those slows no other lookup.
  */
 final class LocatorFile implements Locator {
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int ENTRY_BYTES = 6;
     private static final int KIND_BITS = 2;
     private static final int KIND_MASK = (1 << KIND_BITS) - 1;
@@ -76,7 +72,7 @@ final class LocatorFile implements Locator {
     /** Adds the rows that are the last valid attempt in the segment of some id with this hash. */
     void latestRows(long hash, LongList into) {
         byte[] entries = readBucket(HashRange.top(hash, bucketBits));
-        for (int at = 0; at < entries.length - Long.BYTES; at += ENTRY_BYTES) {
+        for (int at = 0; at < entries.length; at += ENTRY_BYTES) {
             long entry = entryAt(entries, at);
             if (hasHash(entry, hash) && kindOf(entry) <= LATEST_DUPLICATE) {
                 into.add(valueOf(entry));
@@ -97,7 +93,7 @@ final class LocatorFile implements Locator {
     private void addMatches(long hash, boolean clicksOnly, List<Match> matches) {
         for (int side = 0; side < (clicksOnly ? 1 : 2); side++) {
             byte[] entries = readBucket((side << bucketBits) + HashRange.top(hash, bucketBits));
-            for (int at = 0; at < entries.length - Long.BYTES; at += ENTRY_BYTES) {
+            for (int at = 0; at < entries.length; at += ENTRY_BYTES) {
                 long entry = entryAt(entries, at);
                 if (hasHash(entry, hash) && kindOf(entry) != MOVED) {
                     Decision decision = decisionOf(side == 1, kindOf(entry));
@@ -180,7 +176,7 @@ final class LocatorFile implements Locator {
         for (int from = 0; from < entries.length; from += chunkEntries) {
             int count = Math.min(chunkEntries, entries.length - from);
             for (int i = 0; i < count; i++) {
-                LONGS.set(chunk, i * ENTRY_BYTES, entries[from + i]);
+                Words.set(chunk, i * ENTRY_BYTES, entries[from + i]);
             }
             file.write(chunk, 0, count * ENTRY_BYTES);
         }
@@ -194,7 +190,7 @@ final class LocatorFile implements Locator {
     }
 
     private static long entryAt(byte[] entries, int at) {
-        return (long) LONGS.get(entries, at) & ((1L << (ENTRY_BYTES * Byte.SIZE)) - 1);
+        return Words.get(entries, at, at + ENTRY_BYTES);
     }
 
     private boolean hasHash(long entry, long hash) {
@@ -225,12 +221,8 @@ final class LocatorFile implements Locator {
         return Formats.readInts(file, (long) (HEADER_INTS + firstBucket) * Integer.BYTES, buckets + 1);
     }
 
-    /** The array has eight spare bytes, so that the last entry can be read as a long. */
     private byte[] readEntries(int from, int to) {
         long entriesStart = (HEADER_INTS + (2L << bucketBits) + 1) * Integer.BYTES;
-        int length = (to - from) * ENTRY_BYTES;
-        byte[] entries = new byte[length + Long.BYTES];
-        file.read(entriesStart + (long) from * ENTRY_BYTES, entries, 0, length);
-        return entries;
+        return file.read(entriesStart + (long) from * ENTRY_BYTES, (to - from) * ENTRY_BYTES);
     }
 }

@@ -164,6 +164,10 @@ final class Segment implements RawSegment {
         openLocator = null;
     }
 
+    boolean hasRows() {
+        return !rowsDropped;
+    }
+
     void dropRows() {
         rowsDropped = true;
     }

@@ -55,9 +55,13 @@ final class SegmentBuffer {
         return new SegmentBuffer(number + 1, nextPosition(), rows() + rows() / 16, ids, bytes + bytes / 16);
     }
 
-    /** Reads where the hash will be looked up, so that a batch's cache misses overlap. */
-    long touch(long hash) {
-        return slots[HashRange.top(hash, slotBits)];
+    /** Reads where the hashes will be looked up, so that their cache misses overlap. The result means nothing. */
+    long touch(long[] hashes, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += slots[HashRange.top(hashes[i], slotBits)];
+        }
+        return sum;
     }
 
     /** The slot that holds the id, or else the free one where it would go. Valid until the next append. */

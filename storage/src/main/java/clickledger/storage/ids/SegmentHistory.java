@@ -1,10 +1,13 @@
 package clickledger.storage.ids;
 
+import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdHistory;
-import clickledger.core.ids.IdIndex;
+import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.ids.StoredAttempt;
+import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickIds;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,11 +50,11 @@ final class SegmentHistory implements IdHistory {
         for (int index = 0; index < segments() && (next < byTime.size() || !sought.isEmpty()); index++) {
             SegmentInfo info = info(index);
             while (next < byTime.size()
-                    && byTime.get(next).eventTimeMs() <= info.lastStampMs() + IdIndex.MAX_AHEAD_MS) {
+                    && byTime.get(next).eventTimeMs() <= info.lastStampMs() + ClickRules.MAX_AHEAD_MS) {
                 ClickKey key = byTime.get(next++);
                 sought.put(key, hashOf(key.clickId()));
             }
-            sought.keySet().removeIf(key -> key.eventTimeMs() < info.firstStampMs() - IdIndex.MAX_AGE_MS);
+            sought.keySet().removeIf(key -> key.eventTimeMs() < info.firstStampMs() - ClickRules.MAX_AGE_MS);
             if (sought.isEmpty()) {
                 continue;
             }
@@ -89,6 +92,45 @@ final class SegmentHistory implements IdHistory {
             }
         }
         return found;
+    }
+
+    /**
+     * What {@link Segment#clickOf} would say if the segment still had its rows. If the id's click is older than every
+     * kept segment, the latest duplicate stands in for it.
+     */
+    @Nullable
+    KnownClick clickIn(SegmentInfo segment, String clickId) {
+        int index = (int) (segment.number() - info(0).number());
+        StoredAttempt latest = latestValid(index, clickId, false);
+        if (latest == null) {
+            return null;
+        }
+        StoredAttempt click = null;
+        for (; index >= 0 && click == null; index--) {
+            click = latestValid(index, clickId, true);
+        }
+        StoredAttempt first = click != null ? click : latest;
+        Attempt fields = first.attempt();
+        return new KnownClick(
+                fields.advertiserId(),
+                fields.adId(),
+                fields.eventTimeMs(),
+                fields.costMicros(),
+                first.stampMs(),
+                latest.stampMs());
+    }
+
+    private @Nullable StoredAttempt latestValid(int index, String clickId, boolean clicksOnly) {
+        for (Match match :
+                locator(index).matches(new long[] {hashOf(clickId)}, clicksOnly).reversed()) {
+            if (match.decision() != Decision.INVALID) {
+                StoredAttempt stored = read(index, List.of(match)).getFirst();
+                if (stored.attempt().clickId().equals(clickId)) {
+                    return stored;
+                }
+            }
+        }
+        return null;
     }
 
     private List<StoredAttempt> read(int index, List<Match> matches) {

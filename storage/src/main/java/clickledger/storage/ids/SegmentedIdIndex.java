@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdCheckpoint;
@@ -7,10 +8,13 @@ import clickledger.core.ids.IdHistory;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +29,7 @@ public final class SegmentedIdIndex implements IdIndex {
     private static final int MAX_SEGMENT_BYTES = 48 << 20;
 
     /** How many rows' cache lines are fetched together. */
-    private static final int PROBE_ROWS = 128;
+    private static final int PROBE_ROWS = 64;
 
     /** How an index is set up. Tests vary what users can't. */
     record Settings(int segmentRows, long memoryBudgetBytes, IdHash hash, int maxPartLines) {}
@@ -46,12 +50,15 @@ public final class SegmentedIdIndex implements IdIndex {
     private long touched;
 
     SegmentedIdIndex(Settings settings, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
+        this(settings, files, archive, state == null ? IndexState.EMPTY : IndexState.decode(state, files));
+    }
+
+    SegmentedIdIndex(Settings settings, FileStore files, ArchivedRows archive, IndexState state) {
         this.archive = archive;
         segmentRows = Math.min(settings.segmentRows(), MAX_SEGMENT_ROWS);
         hash = settings.hash();
         long bufferBudgetBytes = settings.memoryBudgetBytes() / 8;
-        segments = new Segments(
-                files, archive, state == null ? IndexState.EMPTY : IndexState.decode(state, files), bufferBudgetBytes);
+        segments = new Segments(files, archive, state, bufferBudgetBytes);
         table = new FingerprintTable(
                 segments, files, settings.memoryBudgetBytes() - bufferBudgetBytes, settings.maxPartLines());
     }
@@ -63,15 +70,27 @@ public final class SegmentedIdIndex implements IdIndex {
      *     runs at full speed. The open and unwritten segments, and half a byte an id, are needed whatever the budget
      */
     public static Factory factory(long memoryBudgetBytes) {
-        return (spec, files, archive, state) -> new SegmentedIdIndex(
-                new Settings(
-                        spec.segmentRows(),
-                        memoryBudgetBytes,
-                        new IdHash(spec.hashKey()),
-                        FingerprintTable.DEFAULT_MAX_PART_LINES),
-                files,
-                archive,
-                state);
+        return new BudgetedFactory(memoryBudgetBytes);
+    }
+
+    private record BudgetedFactory(long memoryBudgetBytes) implements Factory {
+        @Override
+        public IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
+            return new SegmentedIdIndex(settings(spec), files, archive, state);
+        }
+
+        @Override
+        public void restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost) {
+            new IndexRestorer(settings(spec), files, archive, state, lost).restore();
+        }
+
+        private Settings settings(ClusterSpec spec) {
+            return new Settings(
+                    spec.segmentRows(),
+                    memoryBudgetBytes,
+                    new IdHash(spec.hashKey()),
+                    FingerprintTable.DEFAULT_MAX_PART_LINES);
+        }
     }
 
     @Override
@@ -84,13 +103,13 @@ public final class SegmentedIdIndex implements IdIndex {
         AttemptRows ahead = new AttemptRows(rows, offset, end);
         AttemptRows row = new AttemptRows(rows, offset, end);
         for (int count = hashAhead(ahead); count > 0; count = hashAhead(ahead)) {
-            touch(count);
+            touched = table.touch(hashes, count) + segments.open().touch(hashes, count);
             for (int i = 0; i < count; i++) {
                 row.next();
                 append(row, hashes[i], stampMs, judge);
             }
-            table.upkeep();
         }
+        table.upkeep();
     }
 
     @Override
@@ -141,7 +160,7 @@ public final class SegmentedIdIndex implements IdIndex {
         if (openRows() > 0) {
             throw new IllegalStateException("the open segment must be rolled before a checkpoint");
         }
-        return segments.state()::write;
+        return state()::write;
     }
 
     @Override
@@ -164,6 +183,10 @@ public final class SegmentedIdIndex implements IdIndex {
         table.close();
     }
 
+    IndexState state() {
+        return segments.state();
+    }
+
     long tableBytes() {
         return table.memoryBytes();
     }
@@ -174,15 +197,6 @@ public final class SegmentedIdIndex implements IdIndex {
             hashes[count++] = hash.of(ahead.array(), ahead.start());
         }
         return count;
-    }
-
-    private void touch(int count) {
-        SegmentBuffer open = segments.open();
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += table.touch(hashes[i]) + open.touch(hashes[i]);
-        }
-        touched = sum;
     }
 
     private void append(AttemptRows row, long idHash, long stampMs, Judge judge) {
@@ -218,7 +232,7 @@ public final class SegmentedIdIndex implements IdIndex {
         for (int i = candidates.size() - 1; i >= 0 && candidates.get(i) >= segments.firstLive(); i--) {
             if (candidates.get(i) != asked) {
                 asked = candidates.get(i);
-                KnownClick click = segments.get(asked).clickOf(idHash, id, idOffset);
+                KnownClick click = clickIn(segments.get(asked), idHash, id, idOffset);
                 if (click != null) {
                     foundSegmentsBack = (int) (segments.open().number() - asked);
                     return click;
@@ -228,7 +242,16 @@ public final class SegmentedIdIndex implements IdIndex {
         return null;
     }
 
+    /** A segment within the horizon lacks its rows only while {@link IndexRestorer} replays the past. */
+    private @Nullable KnownClick clickIn(Segment segment, long idHash, byte[] id, int idOffset) {
+        if (segment.hasRows()) {
+            return segment.clickOf(idHash, id, idOffset);
+        }
+        return new SegmentHistory(hash, archive, segments.rolled(), segments.open())
+                .clickIn(segment.info(), ClickIds.unpack(id, idOffset));
+    }
+
     private static @Nullable KnownClick withinHorizon(@Nullable KnownClick click, long stampMs) {
-        return click != null && stampMs - click.lastAttemptMs() <= HORIZON_MS ? click : null;
+        return click != null && stampMs - click.lastAttemptMs() <= ClickRules.HORIZON_MS ? click : null;
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.io.FileRef;
@@ -15,7 +16,7 @@ final class Segments {
     private static final int MAX_UNWRITTEN = 3;
 
     /** Most retries come within seconds, so older segments gain little from memory. */
-    private static final int MAX_BUFFERED = 4;
+    private static final int MAX_BUFFERED = 2;
 
     private final FileStore store;
     private final ArchivedRows archive;
@@ -96,7 +97,7 @@ final class Segments {
     }
 
     void expire(long stampMs) {
-        while (firstLive < open.number() && get(firstLive).info().lastStampMs() < stampMs - IdIndex.HORIZON_MS) {
+        while (firstLive < open.number() && get(firstLive).info().lastStampMs() < stampMs - ClickRules.HORIZON_MS) {
             get(firstLive++).leaveHorizon();
         }
         dropBuffers();

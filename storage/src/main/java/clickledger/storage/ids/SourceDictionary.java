@@ -17,22 +17,40 @@ final class SourceDictionary {
     /** Bounds the work for sources that were chosen to collide: they are stored in their rows instead. */
     private static final int MAX_PROBES = 8;
 
+    private static final int NUMBER_BITS = 14;
+    private static final long NUMBER_MASK = (1 << NUMBER_BITS) - 1;
+    private static final int LENGTH_BITS = 10;
+    private static final int MAX_LENGTH = (1 << LENGTH_BITS) - 1;
+    private static final int KEY_BYTES = 13;
+
     private final ByteWriter packed = new ByteWriter(0);
     private int[] starts = new int[4];
-    private int[] ends = new int[4];
-    private int[] slots = new int[16];
+
+    /**
+     * Two longs a slot: a source's first 13 bytes, its length, and its number plus one. So a short source is found with
+     * one cache miss.
+     */
+    private long[] slots = new long[16];
+
     private int count;
 
     /** The source's number, given to it now if it is new and there is room; otherwise {@link #ABSENT}. */
     int numberOf(byte[] bytes, int start, int end) {
-        int hash = hash(bytes, start, end);
-        for (int probe = 0; probe < MAX_PROBES; probe++) {
-            int slot = (hash + probe) & (slots.length - 1);
-            int number = slots[slot] - 1;
+        if (end - start > MAX_LENGTH) {
+            return ABSENT;
+        }
+        long head = Words.get(bytes, start, end);
+        long tail = Words.get(bytes, start + Long.BYTES, Math.min(end, start + KEY_BYTES));
+        long key = (tail << LENGTH_BITS | (end - start)) << NUMBER_BITS;
+        int slot = firstSlot(bytes, start, end);
+        for (int probe = 0; probe < MAX_PROBES; probe++, slot = nextSlot(slot)) {
+            int number = (int) (slots[slot + 1] & NUMBER_MASK) - 1;
             if (number < 0) {
-                return add(slot, bytes, start, end);
+                return add(slot, head, key, bytes, start, end);
             }
-            if (Arrays.equals(packed.array(), starts[number], ends[number], bytes, start, end)) {
+            if (slots[slot] == head
+                    && (slots[slot + 1] & ~NUMBER_MASK) == key
+                    && (end - start <= KEY_BYTES || isSource(number, bytes, start, end))) {
                 return number;
             }
         }
@@ -58,15 +76,19 @@ final class SourceDictionary {
         }
     }
 
-    private int add(int slot, byte[] bytes, int start, int end) {
+    private boolean isSource(int number, byte[] bytes, int start, int end) {
+        return Arrays.equals(packed.array(), starts[number], starts[number] + end - start, bytes, start, end);
+    }
+
+    private int add(int slot, long head, long key, byte[] bytes, int start, int end) {
         if (count == MAX_SOURCES || packed.size() > MAX_BYTES) {
             return ABSENT;
         }
         packed.writeUnsigned(end - start);
-        starts[count] = packed.size();
+        starts[count++] = packed.size();
         packed.write(bytes, start, end - start);
-        ends[count] = packed.size();
-        slots[slot] = ++count;
+        slots[slot] = head;
+        slots[slot + 1] = key | count;
         if (count == starts.length) {
             grow();
         }
@@ -75,22 +97,30 @@ final class SourceDictionary {
 
     private void grow() {
         starts = Arrays.copyOf(starts, 2 * count);
-        ends = Arrays.copyOf(ends, 2 * count);
-        slots = new int[2 * slots.length];
-        for (int number = 0; number < count; number++) {
-            int slot = hash(packed.array(), starts[number], ends[number]);
-            while (slots[slot & (slots.length - 1)] != 0) {
-                slot++;
+        long[] old = slots;
+        slots = new long[2 * old.length];
+        for (int from = 0; from < old.length; from += 2) {
+            if (old[from + 1] != 0) {
+                int start = starts[(int) (old[from + 1] & NUMBER_MASK) - 1];
+                int slot =
+                        firstSlot(packed.array(), start, start + ((int) (old[from + 1] >>> NUMBER_BITS) & MAX_LENGTH));
+                while (slots[slot + 1] != 0) {
+                    slot = nextSlot(slot);
+                }
+                System.arraycopy(old, from, slots, slot, 2);
             }
-            slots[slot & (slots.length - 1)] = number + 1;
         }
     }
 
-    private static int hash(byte[] bytes, int start, int end) {
-        int hash = 0;
-        for (int at = start; at < end; at++) {
-            hash = hash * 131 + bytes[at];
+    private int firstSlot(byte[] bytes, int start, int end) {
+        long hash = 0;
+        for (int at = start; at < end; at += Long.BYTES) {
+            hash = (Long.rotateLeft(hash, 29) ^ Words.get(bytes, at, end)) * 0x9E3779B97F4A7C15L;
         }
-        return (hash * 0x9E3779B9) >>> 15;
+        return HashRange.top(hash, Integer.numberOfTrailingZeros(slots.length)) & ~1;
+    }
+
+    private int nextSlot(int slot) {
+        return (slot + 2) & (slots.length - 1);
     }
 }

@@ -2,6 +2,7 @@ package clickledger.storage.ids;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdCheckpoint;
@@ -40,7 +41,7 @@ final class CheckedIndex implements AutoCloseable {
 
     CheckedIndex(SegmentedIdIndex.Settings settings) {
         this.settings = settings;
-        index = new SegmentedIdIndex(settings, files, archive, null);
+        index = new SegmentedIdIndex(settings, files, archive, IndexState.EMPTY);
     }
 
     static SegmentedIdIndex.Settings settings(int segmentRows, long budgetBytes) {
@@ -131,7 +132,7 @@ final class CheckedIndex implements AutoCloseable {
     /** Looks up each attempt's id and event time, as a void would. */
     void checkClicks(List<Attempt> attempts) {
         List<ClickKey> keys = attempts.stream()
-                .filter(attempt -> attempt.eventTimeMs() >= nowMs - 60 * IdIndex.MAX_AGE_MS)
+                .filter(attempt -> attempt.eventTimeMs() >= nowMs - 60 * ClickRules.MAX_AGE_MS)
                 .map(attempt -> new ClickKey(attempt.clickId(), attempt.eventTimeMs()))
                 .toList();
         Map<ClickKey, StoredAttempt> expected = new HashMap<>();
@@ -150,12 +151,12 @@ final class CheckedIndex implements AutoCloseable {
 
     private KnownClick expectedClick(String id) {
         KnownClick click = known.get(id);
-        return click != null && click.lastAttemptMs() + IdIndex.HORIZON_MS >= nowMs ? click : null;
+        return click != null && click.lastAttemptMs() + ClickRules.HORIZON_MS >= nowMs ? click : null;
     }
 
     private Decision apply(Attempt attempt, KnownClick click) {
         long ageMs = nowMs - attempt.eventTimeMs();
-        boolean valid = ageMs <= IdIndex.MAX_AGE_MS && ageMs >= -IdIndex.MAX_AHEAD_MS;
+        boolean valid = ageMs <= ClickRules.MAX_AGE_MS && ageMs >= -ClickRules.MAX_AHEAD_MS;
         Decision decision = !valid ? Decision.INVALID : click == null ? Decision.CLICK : Decision.DUPLICATE;
         StoredAttempt stored = new StoredAttempt(log.size(), nowMs, attempt, decision);
         log.add(new ArchivedRows.Row(log.size(), nowMs, attempt));

@@ -2,8 +2,8 @@ package clickledger.storage.ids;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.IdCheckpoint;
-import clickledger.core.ids.IdIndex;
 import clickledger.core.io.FileRef;
 import java.util.List;
 import java.util.Random;
@@ -51,7 +51,7 @@ class IdIndexPropertyTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void agreesOverMonths(long seed) throws Exception {
-        run(seed, CheckedIndex.settings(100, PLENTY), 600, 40, IdIndex.MAX_AGE_MS / 2);
+        run(seed, CheckedIndex.settings(100, PLENTY), 600, 40, ClickRules.MAX_AGE_MS / 2);
     }
 
     @ParameterizedTest
@@ -84,7 +84,7 @@ class IdIndexPropertyTest {
             for (int step = 0; step < steps; step++) {
                 boolean pause = random.nextInt(steps) < 2;
                 checked.advance(
-                        pause ? IdIndex.HORIZON_MS - random.nextInt(2) * maxStepMs : random.nextLong(maxStepMs));
+                        pause ? ClickRules.HORIZON_MS - random.nextInt(2) * maxStepMs : random.nextLong(maxStepMs));
                 checked.append(traffic.batch(1 + random.nextInt(maxBatch), checked.nowMs));
                 checked.checkFind(traffic.earlier().clickId());
                 if (random.nextInt(4) == 0) {
@@ -118,8 +118,8 @@ class IdIndexPropertyTest {
                 checked.checkClicks(
                         IntStream.range(0, 30).mapToObj(i -> traffic.earlier()).toList());
             default -> {
-                long fromMs = checked.nowMs - random.nextLong(4 * IdIndex.HORIZON_MS) * random.nextInt(20);
-                long toMs = checked.nowMs - random.nextInt(2) * random.nextLong(IdIndex.HORIZON_MS);
+                long fromMs = checked.nowMs - random.nextLong(4 * ClickRules.HORIZON_MS) * random.nextInt(20);
+                long toMs = checked.nowMs - random.nextInt(2) * random.nextLong(ClickRules.HORIZON_MS);
                 checked.checkStory(traffic.earlier().clickId(), fromMs, toMs, 1 + random.nextInt(20));
             }
         }

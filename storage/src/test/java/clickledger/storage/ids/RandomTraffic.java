@@ -1,6 +1,6 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.IdIndex;
+import clickledger.core.clicks.ClickRules;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
@@ -11,7 +11,7 @@ import java.util.UUID;
 /** Seeded attempts of every shape: new ids, exact retries, changed retries, and event times on the borders. */
 final class RandomTraffic {
     private static final long[] BORDER_AGES_MS = {
-        IdIndex.MAX_AGE_MS, IdIndex.MAX_AGE_MS + 1, -IdIndex.MAX_AHEAD_MS, -IdIndex.MAX_AHEAD_MS - 1
+        ClickRules.MAX_AGE_MS, ClickRules.MAX_AGE_MS + 1, -ClickRules.MAX_AHEAD_MS, -ClickRules.MAX_AHEAD_MS - 1
     };
 
     private final Random random;

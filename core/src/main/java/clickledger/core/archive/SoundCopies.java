@@ -1,0 +1,55 @@
+package clickledger.core.archive;
+
+import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.RawSegment;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The listed segments that a stopped replica has on its disk, less those with a file that is known to be lost. */
+public final class SoundCopies implements ArchivedRows {
+    private final FileStore store;
+    private final ArchiveFormat format;
+    private final Map<Long, ArchivedSegment> held = new HashMap<>();
+
+    public SoundCopies(FileStore store, ArchiveFormat format, ArchiveState state, List<FileRef> lost) {
+        this.store = store;
+        this.format = format;
+        Set<String> sound = new HashSet<>(store.list());
+        lost.forEach(file -> sound.remove(file.name()));
+        for (ArchivedSegment segment : state.listed()) {
+            if (segment.files().stream()
+                    .allMatch(file -> sound.contains(file.ref().name()))) {
+                held.put(segment.number(), segment);
+            }
+        }
+    }
+
+    @Override
+    public boolean holds(long segment) {
+        return held.containsKey(segment);
+    }
+
+    @Override
+    public List<Row> attemptsAt(long segment, long[] positions) {
+        return format.attemptsAt(store, segment(segment), positions);
+    }
+
+    @Override
+    public void scan(long segment, RawSegment.Visitor visitor) {
+        format.scan(store, segment(segment), visitor);
+    }
+
+    private ArchivedSegment segment(long number) {
+        ArchivedSegment segment = held.get(number);
+        if (segment == null) {
+            throw new DamagedFileException("archive segment " + number, "it is not on this replica");
+        }
+        return segment;
+    }
+}

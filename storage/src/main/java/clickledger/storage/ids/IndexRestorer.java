@@ -1,0 +1,118 @@
+package clickledger.storage.ids;
+
+import clickledger.core.clicks.ClickRules;
+import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.IdCheckpoint;
+import clickledger.core.ids.SegmentInfo;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Makes lost rows and locator files again. They are a function of the log, so replaying a segment's raw rows into an
+ * index that stands just before it gives the same bytes. A result is kept only if its size and checksum are those that
+ * the checkpoint names.
+ */
+final class IndexRestorer {
+    private final SegmentedIdIndex.Settings settings;
+    private final FileStore store;
+    private final ArchivedRows archive;
+    private final byte[] state;
+    private final List<Segment> segments;
+    private final Set<FileRef> wanted;
+
+    IndexRestorer(
+            SegmentedIdIndex.Settings settings,
+            FileStore store,
+            ArchivedRows archive,
+            byte[] state,
+            List<FileRef> lost) {
+        this.settings = settings;
+        this.store = store;
+        this.archive = archive;
+        this.state = state;
+        segments = IndexState.decode(state, store).segments();
+        wanted = new HashSet<>(lost);
+    }
+
+    void restore() {
+        for (int first = 0; first < segments.size(); first++) {
+            if (isWanted(segments.get(first))) {
+                int last = first;
+                while (last + 1 < segments.size() && isWanted(segments.get(last + 1))) {
+                    last++;
+                }
+                replay(
+                        segments.get(first).info().number(),
+                        segments.get(last).info().number());
+                first = last;
+            }
+        }
+        // What is left depends on segments that are no longer kept: it is in the oldest day, or a duplicate in it
+        // carries a click from before that. Only the whole archive can tell.
+        segments.reversed().stream()
+                .filter(segment ->
+                        isWanted(segment) && segments.getFirst().info().number() > 0)
+                .findFirst()
+                .ifPresent(last -> replay(0, last.info().number()));
+    }
+
+    private boolean isWanted(Segment segment) {
+        Segment.Files files = segment.write();
+        return wanted.contains(files.rows()) || wanted.contains(files.locator());
+    }
+
+    /** Stops at a segment whose raw rows are lost too, since those after it depend on it. */
+    private void replay(long first, long last) {
+        try (ScratchStore scratch = new ScratchStore(store);
+                SegmentedIdIndex index =
+                        new SegmentedIdIndex(settings, scratch, archive, stateBefore(first, scratch))) {
+            for (long number = first; number <= last; number++) {
+                rawRows(number).appendTo(index);
+                index.roll();
+                IdCheckpoint written = index.state().write();
+                List<FileRef> files = written.files();
+                for (FileRef file : files.subList(files.size() - 2, files.size())) {
+                    if (wanted.remove(file)) {
+                        scratch.publish(file);
+                    }
+                }
+                index.checkpointSaved(written);
+            }
+        } catch (DamagedFileException _) {
+            // The caller finds the files still damaged, and reports them.
+        }
+    }
+
+    private SegmentReplay rawRows(long number) {
+        SegmentReplay rows = new SegmentReplay();
+        IndexState.Borders borders = IndexState.bordersOf(state);
+        if (archive.holds(number)) {
+            archive.scan(number, rows);
+        } else if (number >= borders.firstWithRows()) {
+            segments.get((int) (number - borders.firstKept())).scan(rows);
+        } else {
+            throw new DamagedFileException(Formats.rowsName(number), "the archive's copy is missing too");
+        }
+        return rows;
+    }
+
+    private IndexState stateBefore(long number, FileStore scratch) {
+        if (number == 0) {
+            return IndexState.EMPTY;
+        }
+        IndexState now = IndexState.decode(state, scratch);
+        long firstKept = now.borders().firstKept();
+        List<Segment> earlier = now.segments().subList(0, (int) (number - firstKept));
+        SegmentInfo next = now.segments().get(earlier.size()).info();
+        long expired = earlier.stream()
+                .filter(segment -> segment.info().lastStampMs() < next.firstStampMs() - ClickRules.HORIZON_MS)
+                .count();
+        long firstWithRows = Math.min(number, now.borders().firstWithRows());
+        return new IndexState(
+                new IndexState.Borders(firstKept, firstWithRows, firstKept + expired), next.firstPosition(), earlier);
+    }
+}

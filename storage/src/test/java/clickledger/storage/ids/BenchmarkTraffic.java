@@ -1,0 +1,106 @@
+package clickledger.storage.ids;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import clickledger.core.clicks.ClickRules;
+import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptRows;
+import java.util.SplittableRandom;
+import java.util.UUID;
+
+/**
+ * Batches for {@link IdIndexBenchmark}: 97% new ids, 2.95% retries of recent ones and 0.05% of any in the horizon. Fields
+ * have Lanternfield's sizes: 400,000 advertisers, 3 million ads, 20,000 skewed sources and 5% late clicks.
+ */
+final class BenchmarkTraffic {
+    static final int BATCH_ROWS = 500;
+
+    private static final int SOURCES = 20_000;
+    private static final int RECENT_IDS = 50_000;
+
+    enum Shape {
+        UUID,
+        SEQUENTIAL,
+        /** 128 characters, which differ only at the end. */
+        LONG,
+        /** One id, again and again. */
+        SAME
+    }
+
+    private final Shape shape;
+    private final long horizonIds;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final byte[][] sources = new byte[SOURCES][];
+    private final ByteWriter rows = new ByteWriter(1 << 16);
+    private final boolean[] retries = new boolean[BATCH_ROWS];
+    private long ids;
+    private long stampMs;
+
+    BenchmarkTraffic(Shape shape, long horizonIds) {
+        this.shape = shape;
+        this.horizonIds = horizonIds;
+        for (int i = 0; i < SOURCES; i++) {
+            sources[i] = ("pub-" + i).getBytes(US_ASCII);
+        }
+    }
+
+    void nextBatch(boolean oldIdsOnly) {
+        rows.truncate(0);
+        stampMs = stampOf(ids);
+        for (int row = 0; row < BATCH_ROWS; row++) {
+            int draw = oldIdsOnly ? 0 : random.nextInt(10_000);
+            long reach = Math.min(ids, horizonIds - horizonIds / 100);
+            long id;
+            if (draw >= 300 || ids == 0) {
+                id = ids++;
+            } else {
+                long back = draw < 5 ? random.nextLong(reach) : (long) (random.nextExponential() * RECENT_IDS);
+                id = ids - 1 - Math.min(back, reach - 1);
+            }
+            retries[row] = reach > 0 && (draw < 300 || shape == Shape.SAME);
+            append(id);
+        }
+    }
+
+    ByteWriter rows() {
+        return rows;
+    }
+
+    boolean isRetry(int row) {
+        return retries[row];
+    }
+
+    long ids() {
+        return ids;
+    }
+
+    long stampMs() {
+        return stampMs;
+    }
+
+    private void append(long id) {
+        SplittableRandom fields = new SplittableRandom(id);
+        String text = switch (shape) {
+            case UUID -> new UUID(fields.nextLong(), fields.nextLong()).toString();
+            case SEQUENTIAL -> Long.toString(id);
+            case LONG -> "x".repeat(115) + (1_000_000_000_000L + id);
+            case SAME -> "c1";
+        };
+        long ageMs = fields.nextInt(20) == 0 ? fields.nextLong(6 * 3_600_000L) : fields.nextLong(2000);
+        byte[] source = sources[(int) Math.pow(SOURCES, fields.nextDouble()) - 1];
+        AttemptRows.append(
+                rows,
+                text.getBytes(US_ASCII),
+                text.length(),
+                1 + fields.nextInt(400_000),
+                1 + fields.nextInt(3_000_000),
+                stampOf(id) - ageMs,
+                50_000 + fields.nextInt(2_000_000),
+                source,
+                source.length);
+    }
+
+    private long stampOf(long id) {
+        return CheckedIndex.START_MS + id * ClickRules.HORIZON_MS / horizonIds;
+    }
+}

@@ -1,0 +1,169 @@
+package clickledger.storage.ids;
+
+import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.Decision;
+import clickledger.core.ids.IdCheckpoint;
+import clickledger.core.ids.IdIndex;
+import clickledger.core.ids.RawSegment;
+import clickledger.core.io.FileRef;
+import clickledger.storage.disk.DiskFileStore;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * Fills an index on disk, checks every answer, restarts it and replays old ids. docs/internals/id-index.md has the
+ * command. CPU is the whole process's, with writing and garbage collection, less what making the attempts took.
+ */
+final class IdIndexBenchmark {
+    private static final long IDS = Long.getLong("ids", 200_000_000);
+    private static final long HORIZON_IDS = Long.getLong("horizonIds", IDS);
+    private static final long BUDGET_BYTES = Long.getLong("budgetMb", 4096) << 20;
+    private static final int REPORTS = 4;
+    private static final int REPLAY_BATCHES = 1000;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final OperatingSystemMXBean PROCESS =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+    /** Lets rows files go at the horizon. Nothing here looks further back. */
+    private static final class CompleteArchive implements ArchivedRows {
+        @Override
+        public boolean holds(long segment) {
+            return true;
+        }
+
+        @Override
+        public List<Row> attemptsAt(long segment, long[] positions) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void scan(long segment, RawSegment.Visitor visitor) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    private final DiskFileStore files;
+    private final ExecutorService writer;
+    private final BenchmarkTraffic traffic =
+            new BenchmarkTraffic(BenchmarkTraffic.Shape.valueOf(System.getProperty("shape", "UUID")), HORIZON_IDS);
+    private SegmentedIdIndex index;
+    private Future<IdCheckpoint> writing = CompletableFuture.completedFuture(null);
+    private int judged;
+
+    private final LongList batchNs = new LongList();
+    private long trafficNs;
+    private long startCpuNs;
+
+    private IdIndexBenchmark(DiskFileStore files, ExecutorService writer) {
+        this.files = files;
+        this.writer = writer;
+        index = open(null);
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        try (DiskFileStore files = new DiskFileStore(Path.of(arguments[0]));
+                ExecutorService writer = Executors.newSingleThreadExecutor()) {
+            new IdIndexBenchmark(files, writer).run();
+            files.list().stream()
+                    .filter(name -> name.startsWith(Formats.PREFIX))
+                    .forEach(files::delete);
+        }
+    }
+
+    private void run() throws Exception {
+        startCpuNs = PROCESS.getProcessCpuTime();
+        for (int report = 1; report <= REPORTS; report++) {
+            while (traffic.ids() < IDS * report / REPORTS) {
+                append(false);
+            }
+            report(traffic.ids() / 1_000_000 + "M ids");
+        }
+        if (index.openRows() > 0) {
+            roll();
+        }
+        IdCheckpoint checkpoint = writing.get();
+        double live = Math.min(IDS, HORIZON_IDS);
+        System.out.printf(
+                "disk: rows %.1f B/click in the horizon, locators %.2f B/click%n",
+                bytes(checkpoint, ".rows") / live, bytes(checkpoint, ".locator") / (double) IDS);
+        index.close();
+        long startNs = System.nanoTime();
+        index = open(checkpoint.state());
+        System.out.printf("restart: %.1f s%n", (System.nanoTime() - startNs) / 1e9);
+        startCpuNs = PROCESS.getProcessCpuTime();
+        for (int batch = 0; batch < REPLAY_BATCHES; batch++) {
+            append(true);
+        }
+        report("old ids only");
+        index.close();
+    }
+
+    private SegmentedIdIndex open(byte[] state) {
+        var settings = new SegmentedIdIndex.Settings(
+                1_000_000, BUDGET_BYTES, new IdHash(1), FingerprintTable.DEFAULT_MAX_PART_LINES);
+        return new SegmentedIdIndex(settings, files, new CompleteArchive(), state);
+    }
+
+    private void append(boolean oldIdsOnly) throws Exception {
+        long trafficStartNs = THREADS.getCurrentThreadCpuTime();
+        traffic.nextBatch(oldIdsOnly);
+        trafficNs += THREADS.getCurrentThreadCpuTime() - trafficStartNs;
+        long startNs = System.nanoTime();
+        judged = 0;
+        index.expire(traffic.stampMs());
+        IdIndex.Judge judge = (row, known) -> {
+            if (traffic.isRetry(judged++) != (known != null)) {
+                throw new AssertionError("wrong answer for " + row.toAttempt());
+            }
+            return known == null ? Decision.CLICK : Decision.DUPLICATE;
+        };
+        index.appendAttempts(traffic.rows().array(), 0, traffic.rows().size(), traffic.stampMs(), judge);
+        if (index.openIsFull()) {
+            roll();
+        }
+        batchNs.add(System.nanoTime() - startNs);
+    }
+
+    private void roll() throws Exception {
+        index.roll();
+        if (writing.isDone() && writing.get() != null) {
+            index.checkpointSaved(writing.get());
+        }
+        writing = writer.submit(index.checkpoint());
+    }
+
+    private void report(String phase) {
+        double attempts = (double) batchNs.size() * BenchmarkTraffic.BATCH_ROWS;
+        double live = Math.min(traffic.ids(), HORIZON_IDS);
+        batchNs.sort();
+        System.out.printf(
+                "%s: %.0f ns CPU an attempt, %.0f ns on the loop; batch p99.9 %.1f ms, max %.0f ms;"
+                        + " table %.2f B/id, all memory %d MB%n",
+                phase,
+                (PROCESS.getProcessCpuTime() - startCpuNs - trafficNs) / attempts,
+                Arrays.stream(batchNs.toArray()).sum() / attempts,
+                batchNs.get((int) (batchNs.size() * 0.999)) / 1e6,
+                batchNs.get(batchNs.size() - 1) / 1e6,
+                index.tableBytes() / live,
+                index.memoryBytes() >> 20);
+        batchNs.clear();
+        trafficNs = 0;
+        startCpuNs = PROCESS.getProcessCpuTime();
+    }
+
+    private static long bytes(IdCheckpoint checkpoint, String suffix) {
+        return checkpoint.files().stream()
+                .filter(file -> file.name().endsWith(suffix))
+                .mapToLong(FileRef::sizeBytes)
+                .sum();
+    }
+}

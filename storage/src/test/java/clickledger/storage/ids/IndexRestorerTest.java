@@ -1,0 +1,100 @@
+package clickledger.storage.ids;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import clickledger.core.clicks.ClickRules;
+import clickledger.core.ids.IdCheckpoint;
+import clickledger.core.io.FileRef;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IndexRestorerTest {
+    private final CheckedIndex checked = new CheckedIndex(CheckedIndex.settings(150, 1 << 30));
+
+    /** Past 62 days, the oldest locators and the id that is sent all along depend on segments that are gone. */
+    @ParameterizedTest
+    @CsvSource({"1, 3, 100", "2, 3, 10", "3, 20, 5", "4, 20, 50", "5, 90, 100", "6, 90, 10"})
+    void restoresLostFilesByteForByte(long seed, int days, int lostPercent) throws Exception {
+        Random random = new Random(seed);
+        IdCheckpoint checkpoint = fill(random, days, true);
+        Map<String, byte[]> before = contents();
+
+        restore(checkpoint, lose(checkpoint, _ -> random.nextInt(100) < lostPercent));
+
+        assertSameContents(before);
+        checked.reopen(checkpoint);
+        checked.checkAllIds();
+    }
+
+    @Test
+    void restoresTheLocatorsOfUnarchivedSegmentsFromTheirRows() throws Exception {
+        IdCheckpoint checkpoint = fill(new Random(7), 3, false);
+        Map<String, byte[]> before = contents();
+
+        restore(checkpoint, lose(checkpoint, file -> file.name().endsWith(".locator")));
+
+        assertSameContents(before);
+    }
+
+    @Test
+    void leavesAloneWhatItHasNoSourceFor() throws Exception {
+        IdCheckpoint checkpoint = fill(new Random(8), 3, false);
+        List<FileRef> lost = lose(checkpoint, file -> file.name().equals(Formats.rowsName(5)));
+        Map<String, byte[]> rest = contents();
+
+        restore(checkpoint, lost);
+
+        assertSameContents(rest);
+    }
+
+    private IdCheckpoint fill(Random random, int days, boolean archive) throws Exception {
+        RandomTraffic traffic = new RandomTraffic(random);
+        int steps = 400;
+        for (int step = 0; step < steps; step++) {
+            checked.advance(random.nextLong(2 * days * ClickRules.MAX_AGE_MS / steps));
+            checked.append(traffic.batch(1 + random.nextInt(40), checked.nowMs));
+            checked.append(List.of(checked.attempt("probe")));
+            checked.append(traffic.verdict());
+            if (archive) {
+                checked.archive();
+            }
+        }
+        checked.roll();
+        if (archive) {
+            checked.archive();
+        }
+        IdCheckpoint checkpoint = checked.checkpoint();
+        checked.close();
+        return checkpoint;
+    }
+
+    private List<FileRef> lose(IdCheckpoint checkpoint, Predicate<FileRef> which) {
+        List<FileRef> lost = checkpoint.files().stream().filter(which).toList();
+        assertFalse(lost.isEmpty());
+        lost.forEach(file -> checked.files.delete(file.name()));
+        return lost;
+    }
+
+    private void restore(IdCheckpoint checkpoint, List<FileRef> lost) {
+        new IndexRestorer(checked.settings, checked.files, checked.archive, checkpoint.state(), lost).restore();
+    }
+
+    private Map<String, byte[]> contents() {
+        Map<String, byte[]> contents = new HashMap<>();
+        checked.files.list().forEach(name -> contents.put(name, checked.files.bytes(name)));
+        return contents;
+    }
+
+    private void assertSameContents(Map<String, byte[]> expected) {
+        assertEquals(expected.keySet(), contents().keySet());
+        expected.forEach((name, bytes) -> assertArrayEquals(bytes, checked.files.bytes(name), name));
+    }
+}

@@ -1,0 +1,208 @@
+package clickledger.storage.ids;
+
+import static clickledger.core.ids.Decision.CLICK;
+import static clickledger.core.ids.Decision.DUPLICATE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import clickledger.core.clicks.ClickRules;
+import clickledger.core.ids.IdCheckpoint;
+import clickledger.core.ids.IdIndex;
+import clickledger.core.ids.KnownClick;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.Verdict;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SegmentedIdIndexTest {
+    private CheckedIndex checked = new CheckedIndex(CheckedIndex.settings(1000, 1 << 30));
+    private int nextId;
+
+    @AfterEach
+    void close() {
+        checked.close();
+    }
+
+    @Test
+    void theHorizonIncludesItsBorder() throws Exception {
+        checked.append(List.of(checked.attempt("a"), checked.attempt("b")));
+        checked.reopen();
+        checked.advance(ClickRules.HORIZON_MS);
+        assertEquals(List.of(DUPLICATE), checked.append(List.of(checked.attempt("a"))));
+        checked.advance(1);
+        assertEquals(List.of(CLICK), checked.append(List.of(checked.attempt("b"))));
+    }
+
+    @Test
+    void idsAreComparedExactly() {
+        String uuid = "0194f6c2-aaaa-4bbb-8ccc-0123456789ab";
+        List<String> ids = List.of(uuid, uuid.replace('a', 'A'), uuid.replace("-", ""), uuid + " ", "c1", "C1", "c1 ");
+        assertEquals(
+                Collections.nCopies(ids.size(), CLICK),
+                checked.append(ids.stream().map(checked::attempt).toList()));
+    }
+
+    @Test
+    void duplicatesCarryTheirClickPastItsOwnFiles() throws Exception {
+        long clickMs = checked.nowMs;
+        checked.append(List.of(new Attempt("a", 1, 2, clickMs - 5, 3, null)));
+        for (int day = 0; day < 70; day++) {
+            checked.advance(ClickRules.HORIZON_MS);
+            checked.append(List.of(checked.attempt("a")));
+            checked.reopen();
+            checked.archive();
+        }
+        assertFalse(checked.files.list().contains(Formats.locatorName(0)));
+        assertEquals(
+                new KnownClick(1, 2, clickMs - 5, 3, clickMs, checked.nowMs), checked.index.find("a", checked.nowMs));
+    }
+
+    @Test
+    void rowsGoOnlyOnceExpiredArchivedAndCheckpointed() throws Exception {
+        List<Attempt> attempts = appendNew(10);
+        checked.checkpoint();
+        checked.advance(ClickRules.HORIZON_MS + 1);
+        checked.checkpoint();
+        assertEquals(1, checked.names(".rows").size());
+
+        checked.archive();
+        Callable<IdCheckpoint> capturedBefore = checked.index.checkpoint();
+        checked.advance(0);
+        checked.index.checkpointSaved(capturedBefore.call());
+        assertEquals(1, checked.names(".rows").size());
+
+        checked.checkpoint();
+        assertEquals(List.of(Formats.locatorName(0)), checked.files.list());
+        checked.checkClicks(attempts);
+        assertEquals(1, checked.archive.reads);
+
+        checked.advance(IdIndex.HISTORY_MS);
+        checked.reopen();
+        assertEquals(List.of(), checked.files.list());
+        assertEquals(10, checked.index.nextPosition());
+    }
+
+    @Test
+    void aCheckpointIsAsItWasCapturedAndLaterFilesAreOrphans() throws Exception {
+        appendNew(1000);
+        Callable<IdCheckpoint> captured = checked.index.checkpoint();
+        appendNew(1000);
+        IdCheckpoint first = captured.call();
+        checked.index.checkpoint().call();
+
+        checked.reopen(first);
+
+        assertEquals(1000, checked.index.nextPosition());
+        assertEquals(List.of(Formats.locatorName(0), Formats.rowsName(0)), checked.files.list());
+        assertEquals(null, checked.index.find("id-1000", checked.nowMs));
+        checked.checkFind("id-999");
+    }
+
+    @Test
+    void segmentsThatNobodyWritesTakeBoundedMemory() {
+        for (int segment = 0; segment < 50; segment++) {
+            appendNew(1000);
+        }
+        assertEquals(47, checked.names(".rows").size());
+        assertTrue(checked.index.memoryBytes() - checked.index.tableBytes() < 400_000);
+    }
+
+    @Test
+    void theTableTakesAtMostFourBytesAnIdAndShrinksAgain() {
+        assertTrue(checked.index.memoryBytes() < 2000);
+        for (int segment = 0; segment < 200; segment++) {
+            appendNew(1000);
+        }
+        assertTrue(checked.index.tableBytes() <= 4L * nextId, checked.index.tableBytes() + " bytes");
+        checked.advance(ClickRules.HORIZON_MS + 1);
+        for (int tick = 0; tick < 1000; tick++) {
+            checked.advance(500);
+        }
+        assertTrue(checked.index.tableBytes() < nextId, checked.index.tableBytes() + " bytes");
+    }
+
+    @Test
+    void idsThatAreRepeatedInEverySegmentKeepOneEntryEach() throws Exception {
+        List<Attempt> attempts = appendNew(1000);
+        long tableBytes = checked.index.tableBytes();
+        for (int segment = 0; segment < 100; segment++) {
+            checked.append(attempts);
+        }
+        assertEquals(tableBytes, checked.index.tableBytes());
+        checked.reopen();
+        assertTrue(checked.index.tableBytes() < 2 * tableBytes);
+        checked.checkAllIds();
+    }
+
+    @Test
+    void aSmallBudgetSpillsTheTableAndSurvivesDamageToTheSpill() {
+        checked.close();
+        checked = new CheckedIndex(new SegmentedIdIndex.Settings(5000, 100_000, new IdHash(7), 1024));
+        for (int segment = 0; segment < 30; segment++) {
+            appendNew(5000);
+        }
+        assertTrue(checked.index.tableBytes() < 130_000, checked.index.tableBytes() + " bytes");
+        assertFalse(checked.names(".spill").isEmpty());
+        checked.names(".spill").forEach(name -> checked.files.bytes(name)[100] ^= 1);
+        checked.checkAllIds();
+    }
+
+    @Test
+    void aFlippedBitIsReportedAndNeverGivesAWrongAnswer() throws Exception {
+        appendNew(1000);
+        appendNew(1000);
+        IdCheckpoint checkpoint = checked.checkpoint();
+        Random random = new Random(1);
+        for (int round = 0; round < 60; round++) {
+            FileRef file = checkpoint.files().get(round % checkpoint.files().size());
+            byte[] bytes = checked.files.bytes(file.name());
+            int bit = random.nextInt(bytes.length * Byte.SIZE);
+            bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            DamagedFileException damage = assertThrows(DamagedFileException.class, () -> {
+                checked.reopen(checkpoint);
+                checked.checkAllIds();
+                IntStream.range(0, nextId).forEach(id -> checked.checkStory("id-" + id, 0, Long.MAX_VALUE, 5));
+            });
+            assertEquals(file.name(), damage.file());
+            bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+        }
+    }
+
+    @Test
+    void aNewerFormatIsRefused() throws Exception {
+        IdCheckpoint checkpoint = checked.checkpoint();
+        checkpoint.state()[0] = 2;
+        Exception refusal = assertThrows(IllegalStateException.class, () -> checked.reopen(checkpoint));
+        assertTrue(refusal.getMessage().contains("format version 2"), refusal.getMessage());
+    }
+
+    /** Replicas of different releases exchange these files by checksum, so version 1 must stay as it is. */
+    @Test
+    void theFormatsHaveNotChanged() throws Exception {
+        RandomTraffic traffic = new RandomTraffic(new Random(1));
+        checked.append(traffic.batch(1000, checked.nowMs));
+        checked.advance(1000);
+        checked.append(traffic.batch(300, checked.nowMs));
+        checked.append(new Verdict("v1", "c1", Verdict.Action.VOID, "farm", 5L, "admin"));
+        assertEquals(
+                List.of(997953777, 1481844787, -853366274, 1564336593),
+                checked.checkpoint().files().stream().map(FileRef::crc32c).toList());
+    }
+
+    private List<Attempt> appendNew(int count) {
+        List<Attempt> attempts = IntStream.range(0, count)
+                .mapToObj(_ -> checked.attempt("id-" + nextId++))
+                .toList();
+        checked.append(attempts);
+        return attempts;
+    }
+}
