@@ -59,7 +59,7 @@ class IndexRestorerTest {
         RandomTraffic traffic = new RandomTraffic(random);
         int steps = 400;
         for (int step = 0; step < steps; step++) {
-            checked.advance(random.nextLong(2 * days * ClickRules.MAX_AGE_MS / steps));
+            checked.advance(random.nextLong(2L * days * ClickRules.MAX_AGE_MS / steps));
             checked.append(traffic.batch(1 + random.nextInt(40), checked.nowMs));
             checked.append(List.of(checked.attempt("probe")));
             checked.append(traffic.verdict());
