@@ -5,6 +5,7 @@ import clickledger.cli.load.DemoCommand;
 import clickledger.cli.load.LoadCommand;
 import clickledger.cli.local.LocalCommand;
 import clickledger.cli.node.InitCommand;
+import clickledger.cli.node.NodeCommand;
 import clickledger.core.replica.Refusal;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             LoadCommand.class,
             BenchCommand.class,
+            NodeCommand.class,
         })
 public final class Main {
     private Main() {}

@@ -1,0 +1,38 @@
+package clickledger.cli.node;
+
+import clickledger.cluster.config.NodeConfig;
+import clickledger.server.node.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one node in the foreground. */
+@Command(name = "node", description = "Run one node until it gets SIGTERM.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class NodeCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "DIR", description = "The node's folder from init.")
+    Path configDir;
+
+    @Option(names = "--print-jvm-options", description = "Check the settings, print the node's JVM options and exit.")
+    boolean printJvmOptions;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        NodeConfig config = NodeConfig.read(configDir);
+        if (printJvmOptions) {
+            System.out.println(String.join(" ", NodeJvm.options(config)));
+        } else {
+            run(config, Node.Environment.REAL);
+        }
+        return 0;
+    }
+
+    /** Never returns, unless the node fails to start. */
+    public static void run(NodeConfig config, Node.Environment environment) throws IOException, InterruptedException {
+        Node node = Node.start(config, environment);
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+        Thread.currentThread().join();
+    }
+}

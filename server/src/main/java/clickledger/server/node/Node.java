@@ -1,0 +1,109 @@
+package clickledger.server.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.host.RaftHost;
+import clickledger.cluster.net.Certificates;
+import clickledger.cluster.net.Directory;
+import clickledger.cluster.net.PeerTransport;
+import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.Router;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ShardId;
+import clickledger.server.api.HttpApi;
+import clickledger.server.api.NodeServices;
+import clickledger.server.recount.RecountService;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node: its parts, started in order and stopped in reverse. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private final Deque<AutoCloseable> started = new ArrayDeque<>();
+
+    /** What a node takes from outside besides its configuration. */
+    public record Environment(InstantSource wallClock, BiFunction<NodeConfig, ShardId, Replica.Factory> replicas) {
+        public static final Environment REAL = new Environment(InstantSource.system(), Replicas::factory);
+    }
+
+    private Node() {}
+
+    /** Returns once the node listens. It is ready when its replicas have caught up. */
+    public static Node start(NodeConfig config, Environment environment) throws IOException {
+        Node node = new Node();
+        try {
+            node.startParts(config, environment);
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
+        return node;
+    }
+
+    /** Hands over leadership first, so that a planned stop costs no election timeout. */
+    @Override
+    public synchronized void close() {
+        while (!started.isEmpty()) {
+            try {
+                started.pop().close();
+            } catch (Exception e) {
+                LOG.warn("a part of the node did not stop cleanly", e);
+            }
+        }
+    }
+
+    private void startParts(NodeConfig config, Environment environment) throws IOException {
+        if (own(FileChannel.open(config.configDir().resolve("lock"), CREATE, WRITE))
+                        .tryLock()
+                == null) {
+            throw new ConfigException("another process runs the node of " + config.configDir());
+        }
+        Directory directory = new Directory(config.definition().founders());
+        PeerTransport transport = own(new PeerTransport(
+                config.nodeId(), config.spec().clusterId(), directory, Certificates.forPeers(config)));
+        Peers peers = new Peers(transport, directory, environment.wallClock());
+        Router router = new Router(transport, peers);
+        transport.listen(config.listenAddress(Setting.PEER_LISTEN));
+
+        RaftHost host = own(RaftHost.start(
+                config,
+                transport,
+                peers,
+                router,
+                shard -> environment.replicas().apply(config, shard)));
+        router.attach(host);
+        own(RecountService.start(config, transport, new HostedArchives(host)));
+
+        NodeServices services =
+                new NodeServices(config.spec(), router, transport, peers::nodes, new PrometheusRegistry());
+        own(HttpApi.start(
+                config.listenAddress(Setting.HTTP_LISTEN),
+                Certificates.forClients(config),
+                services,
+                config.definition().adminTokenSha256(),
+                List.of()));
+        started.push(() -> host.handOverLeadership().join());
+        LOG.info(
+                "node {} of cluster {} has started",
+                config.nodeId(),
+                config.spec().clusterId());
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        started.push(part);
+        return part;
+    }
+}

@@ -1,0 +1,35 @@
+package clickledger.server.node;
+
+import clickledger.cluster.config.NodeConfig;
+import clickledger.core.clicks.ClickShard;
+import clickledger.core.control.ControlReplica;
+import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.archive.ParquetArchive;
+import clickledger.storage.ids.SegmentedIdIndex;
+import clickledger.storage.runs.PackedRunStore;
+import clickledger.storage.verdicts.RunVerdictStore;
+
+/** Joins each kind of shard's logic with its storage. */
+public final class Replicas {
+    private Replicas() {}
+
+    public static Replica.Factory factory(NodeConfig config, ShardId shard) {
+        return switch (shard.kind()) {
+            case CLICK ->
+                ClickShard.factory(
+                        SegmentedIdIndex.factory(config.idBytes() / clickReplicasPerNode(config)),
+                        RunVerdictStore::open,
+                        new ParquetArchive());
+            case LEDGER -> LedgerReplica.factory(PackedRunStore::new);
+            case CONTROL -> ControlReplica::new;
+        };
+    }
+
+    private static int clickReplicasPerNode(NodeConfig config) {
+        return Math.ceilDiv(
+                config.spec().clickShards() * config.definition().replicas(),
+                config.definition().founders().size());
+    }
+}
