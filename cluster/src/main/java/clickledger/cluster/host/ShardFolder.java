@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class ShardFolder {
     private static final int FORMAT = 1;
 
+    private final ShardId shard;
     private final Path root;
     private volatile @Nullable Manifest manifest;
 
     ShardFolder(Path dataDir, ShardId shard) {
+        this.shard = shard;
         root = dataDir.resolve(shard.toString());
     }
 
@@ -40,7 +42,7 @@ final class ShardFolder {
     }
 
     LogFolder log() {
-        return new LogFolder(root.resolve("log"));
+        return new LogFolder(root.resolve("log"), shard);
     }
 
     /** @throws DamagedFileException if it is there but unreadable */

@@ -18,9 +18,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +40,7 @@ public final class DiskIdentity implements AutoCloseable {
     private final MarkFile marks;
     private final Witness witness;
     private volatile Label label;
-    private volatile List<Testimony> heardAtStart = List.of();
+    private volatile Map<Integer, Testimony> heardAtStart = Map.of();
     private long rounds;
 
     /** @param blank true until it is settled whether this disk founds the node's replicas */
@@ -78,14 +78,15 @@ public final class DiskIdentity implements AutoCloseable {
 
     /** Gathers what the nodes in reach remember of this one. It blocks for at most a second. */
     public void consult(Collection<Integer> nodes) {
-        List<CompletableFuture<Testimony>> answers = nodes.stream()
+        Map<Integer, Testimony> heard = new ConcurrentHashMap<>();
+        List<CompletableFuture<Void>> answers = nodes.stream()
                 .filter(node -> node != transport.self())
-                .map(node -> transport.call(node, new Attest(label.diskId(), List.of()), TIMEOUT_MS))
+                .map(node -> transport
+                        .call(node, new Attest(label.diskId(), List.of()), TIMEOUT_MS)
+                        .thenAccept(testimony -> heard.put(node, testimony)))
                 .toList();
-        heardAtStart = answers.stream()
-                .map(answer -> answer.exceptionally(_ -> null).join())
-                .filter(Objects::nonNull)
-                .toList();
+        answers.forEach(answer -> answer.exceptionally(_ -> null).join());
+        heardAtStart = heard;
     }
 
     /**
@@ -93,12 +94,12 @@ public final class DiskIdentity implements AutoCloseable {
      * the node's first disk: the one that is silent could be the one that saw an earlier disk confirm clicks.
      */
     public Founding founding(Collection<Integer> fellows) {
-        List<Testimony> heard = heardAtStart;
-        if (!marks.isBlank() || heard.stream().anyMatch(testimony -> testimony.firstDiskId() != label.diskId())) {
+        Map<Integer, Testimony> heard = heardAtStart;
+        if (!marks.isBlank()
+                || heard.values().stream().anyMatch(testimony -> testimony.firstDiskId() != label.diskId())) {
             return Founding.LATECOMER;
         }
-        List<Integer> answered =
-                new ArrayList<>(heard.stream().map(Testimony::node).toList());
+        List<Integer> answered = new ArrayList<>(heard.keySet());
         answered.add(transport.self());
         return answered.containsAll(fellows) ? Founding.FOUNDER : Founding.UNDECIDED;
     }
@@ -116,10 +117,10 @@ public final class DiskIdentity implements AutoCloseable {
                 .get()
                 .filter(mark -> mark.incarnation() != onDisk.incarnation() || mark.isAheadOf(onDisk))
                 .map(mark -> "the disk holds " + onDisk + ", but the mark beside the configuration is " + mark);
-        return local.or(() -> heardAtStart.stream()
-                .filter(testimony -> testimony.contradicts(shard, onDisk))
+        return local.or(() -> heardAtStart.entrySet().stream()
+                .filter(testimony -> testimony.getValue().contradicts(shard, onDisk))
                 .findFirst()
-                .map(testimony -> "node " + testimony.node() + " has seen it further than " + onDisk));
+                .map(testimony -> "node " + testimony.getKey() + " has seen it further than " + onDisk));
     }
 
     /**

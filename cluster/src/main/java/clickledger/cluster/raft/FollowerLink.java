@@ -20,6 +20,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,7 @@ final class FollowerLink extends LogAppenderBase {
         header = RaftRpcRequestProto.newBuilder()
                 .setRequestorId(server.getId().toByteString())
                 .setReplyId(follower.getId().toByteString())
-                .setRaftGroupId(RaftMember.GROUP_PROTO)
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftMember.groupOf(rpc.shard)))
                 .build();
     }
 

@@ -118,8 +118,8 @@ public final class Leadership {
     /** Passes the lead to a voter or, given null, just steps down. Gives whether that happened. */
     public CompletableFuture<Boolean> transfer(@Nullable PeerId successor) {
         RaftPeerId to = successor == null ? null : RaftPeerId.valueOf(successor.toString());
-        var request =
-                new TransferLeadershipRequest(admin, division.getId(), RaftMember.GROUP, 0, to, TRANSFER_TIMEOUT_MS);
+        var request = new TransferLeadershipRequest(
+                admin, division.getId(), RaftMember.groupOf(rpc.shard), 0, to, TRANSFER_TIMEOUT_MS);
         return submit(() -> division.getRaftServer().transferLeadershipAsync(request));
     }
 
@@ -130,7 +130,7 @@ public final class Leadership {
                 .setServersInCurrentConf(RaftMember.raftPeers(from))
                 .setServersInNewConf(RaftMember.raftPeers(to))
                 .build();
-        var request = new SetConfigurationRequest(admin, division.getId(), RaftMember.GROUP, 0, change);
+        var request = new SetConfigurationRequest(admin, division.getId(), RaftMember.groupOf(rpc.shard), 0, change);
         return submit(() -> division.getRaftServer().setConfigurationAsync(request));
     }
 

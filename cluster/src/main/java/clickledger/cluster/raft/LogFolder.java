@@ -3,6 +3,7 @@ package clickledger.cluster.raft;
 import clickledger.cluster.identity.Mark;
 import clickledger.cluster.identity.MarkFile;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -50,9 +51,9 @@ public final class LogFolder {
         }
     }
 
-    public LogFolder(Path root) {
+    public LogFolder(Path root, ShardId shard) {
         this.root = root;
-        current = root.resolve(RaftMember.GROUP.getUuid().toString()).resolve("current");
+        current = root.resolve(RaftMember.groupOf(shard).getUuid().toString()).resolve("current");
     }
 
     Path root() {

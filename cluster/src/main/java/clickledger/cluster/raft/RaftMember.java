@@ -5,11 +5,11 @@ import clickledger.cluster.identity.PeerId;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -32,10 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftMember implements AutoCloseable {
     public static final int MAX_ENTRY_BYTES = 16 << 20;
-
-    static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
-    static final RaftGroupIdProto GROUP_PROTO =
-            RaftGroupIdProto.newBuilder().setId(GROUP.toByteString()).build();
 
     final TransportRpc rpc;
     final RaftInbox inbox;
@@ -75,13 +71,13 @@ public final class RaftMember implements AutoCloseable {
         rpc = new TransportRpc(network, shard, owner, promises);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.toString()))
-                .setGroup(RaftGroup.valueOf(GROUP, raftPeers(origin.founders())))
+                .setGroup(RaftGroup.valueOf(groupOf(shard), raftPeers(origin.founders())))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(folder.root(), origin.founders().indexOf(self) == 0))
                 .setParameters(rpc.asParameters())
                 .setStateMachine(hooks)
                 .build();
-        division = server.getDivision(GROUP);
+        division = server.getDivision(groupOf(shard));
         inbox = new RaftInbox(division, promises, owner, backlog);
         leadership = new Leadership(self, rpc, division, this::voters);
     }
@@ -145,7 +141,7 @@ public final class RaftMember implements AutoCloseable {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(proposer)
                 .setServerId(server.getId())
-                .setGroupId(GROUP)
+                .setGroupId(division.getMemberId().getGroupId())
                 .setCallId(proposalId)
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
                 .setType(RaftClientRequest.writeRequestType())
@@ -208,6 +204,10 @@ public final class RaftMember implements AutoCloseable {
         inbox.close();
         division.close();
         server.close();
+    }
+
+    static RaftGroupId groupOf(ShardId shard) {
+        return RaftGroupId.valueOf(UUID.nameUUIDFromBytes(shard.toString().getBytes(StandardCharsets.US_ASCII)));
     }
 
     static List<RaftPeer> raftPeers(List<PeerId> peers) {

@@ -1,0 +1,171 @@
+package clickledger.cluster.host;
+
+import static clickledger.cluster.host.TestCluster.await;
+import static clickledger.cluster.host.TestCluster.copyFolder;
+import static clickledger.cluster.host.TestCluster.flipBit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.host.TestCluster.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DiskFaultTest {
+    /** Several election timeouts. */
+    private static final Duration LONG_ENOUGH_TO_ELECT = Duration.ofSeconds(3);
+
+    @TempDir
+    Path root;
+
+    enum Loss {
+        EMPTY_DISK,
+        EMPTY_DISK_AND_MARKS,
+        OLD_DISK,
+        SHORTENED_LOG,
+        FLIPPED_LAST_ENTRY
+    }
+
+    /** C is down, A and B confirm, B forgets, A is cut off. B and C are a majority that lacks confirmed data. */
+    @ParameterizedTest
+    @EnumSource
+    void aForgetfulNodeAndALaggingOneDoNotServe(Loss loss) throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            Node a = cluster.node(1);
+            Node b = cluster.node(2);
+            Node c = cluster.node(3);
+            cluster.add(2, 0);
+            c.stop();
+            cluster.add(1, 0);
+            copyFolder(b.data(), root.resolve("old"));
+            cluster.add(3, 0);
+            a.stop();
+            b.stop();
+            Object identity = b.identity();
+            inflict(loss, b);
+            b.start();
+            c.start();
+            await().during(LONG_ENOUGH_TO_ELECT)
+                    .until(() -> cluster.running().stream()
+                            .flatMap(node -> node.host.reports().stream())
+                            .noneMatch(report -> report.shard().equals(TestCluster.SHARD) && report.serving()));
+            assertThat(c.report().orElseThrow().appliedIndex()).isEqualTo(-1);
+            a.start();
+            cluster.assertNothingLost();
+            assertThat(b.identity()).isNotEqualTo(identity);
+            a.stop();
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void theOtherNodesRevealAMachineThatWasRolledBackWithItsMarks() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            Node rolledBack = cluster.node(3);
+            cluster.assertNothingLost();
+            copyFolder(rolledBack.home, root.resolve("old"));
+            cluster.add(3, 0);
+            cluster.assertNothingLost();
+            rolledBack.stop();
+            Object identity = rolledBack.identity();
+            copyFolder(root.resolve("old"), rolledBack.home);
+            rolledBack.start();
+            cluster.assertNothingLost();
+            assertThat(rolledBack.identity()).isNotEqualTo(identity);
+        }
+    }
+
+    @Test
+    void noGroupIsFoundedUntilAllItsFoundersHaveMet() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3, 3)) {
+            cluster.node(1).start();
+            cluster.node(2).start();
+            await().during(LONG_ENOUGH_TO_ELECT)
+                    .until(() -> cluster.running().stream().noneMatch(Node::serves));
+            cluster.node(3).start();
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aTornTailOnEveryNodeCostsNoVote() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            cluster.add(5, 0);
+            cluster.nodes.forEach(Node::stop);
+            byte[] torn = new byte[4096];
+            Arrays.fill(torn, 0, 700, (byte) 0x91);
+            torn[1] = 0x10;
+            for (Node node : cluster.nodes) {
+                Files.write(node.logFiles("log_inprogress").getFirst(), torn, StandardOpenOption.APPEND);
+            }
+            cluster.nodes.forEach(Node::start);
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void damagedFilesAreRepairedWhetherAReaderOrTheScrubberFindsThem() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            cluster.add(25, 0);
+            cluster.assertNothingLost();
+            Path read = cluster.node(1).shardFile("files/numbers-0");
+            Path unread = cluster.node(2).shardFile("files/numbers-1");
+            Path sound = cluster.node(3).shardFile("files/numbers-1");
+            flipBit(read, 5);
+            Files.delete(unread);
+            assertThatThrownBy(() -> cluster.node(1).read(false)).hasMessageContaining("damaged");
+            await().ignoreExceptions().until(() -> Files.mismatch(unread, sound) < 0);
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aDamagedCheckpointOrVoteIsNoticedAtStart() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            Node node = cluster.node(2);
+            cluster.add(15, 0);
+            await().until(() -> Files.exists(node.shardFile("checkpoint")));
+            node.stop();
+            flipBit(node.shardFile("checkpoint"), 20);
+            node.start();
+            cluster.assertNothingLost();
+            node.stop();
+            Object identity = node.identity();
+            Files.writeString(node.logFiles("raft-meta").getFirst(), "term=0\nvotedFor=\n");
+            node.start();
+            cluster.assertNothingLost();
+            assertThat(node.identity()).isNotEqualTo(identity);
+        }
+    }
+
+    @Test
+    void anotherNodesDiskIsRefused() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            cluster.nodes.forEach(Node::stop);
+            copyFolder(cluster.node(1).data(), cluster.node(2).data());
+            assertThatThrownBy(cluster.node(2)::start)
+                    .isInstanceOf(ConfigException.class)
+                    .hasMessageContaining("holds the data of node 1");
+        }
+    }
+
+    private void inflict(Loss loss, Node node) throws IOException {
+        Path log = node.logFiles("log_inprogress").getFirst();
+        switch (loss) {
+            case EMPTY_DISK -> FileUtils.deleteFully(node.data());
+            case EMPTY_DISK_AND_MARKS -> FileUtils.deleteFully(node.home);
+            case OLD_DISK -> copyFolder(root.resolve("old"), node.data());
+            case SHORTENED_LOG -> Files.write(log, Arrays.copyOf(Files.readAllBytes(log), (int) Files.size(log) - 3));
+            case FLIPPED_LAST_ENTRY -> flipBit(log, Files.size(log) - 10);
+        }
+    }
+}

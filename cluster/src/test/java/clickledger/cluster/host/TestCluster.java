@@ -1,0 +1,301 @@
+package clickledger.cluster.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.config.Settings;
+import clickledger.cluster.net.Directory;
+import clickledger.cluster.net.PeerTransport;
+import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.Router;
+import clickledger.cluster.net.Transport;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+
+/** Nodes in one process, on real sockets and disks, that run {@link NumberList}s. */
+final class TestCluster implements AutoCloseable {
+    static final ShardId SHARD = ShardId.click(0);
+    static final long PATIENT_MS = 60_000;
+
+    final List<Node> nodes = new ArrayList<>();
+    final Set<Long> confirmed = ConcurrentHashMap.newKeySet();
+    private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
+    private final List<Member> members = new ArrayList<>();
+    private final AtomicLong numbers = new AtomicLong();
+    private final ClusterDefinition definition;
+
+    TestCluster(Path root, int size, int replicas) throws IOException {
+        List<ServerSocket> ports = new ArrayList<>();
+        for (int id = 1; id <= size; id++) {
+            ports.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+            members.add(new Member(id, "127.0.0.1:" + ports.getLast().getLocalPort(), "", ""));
+        }
+        Settings settings = new Settings(Map.of("shards", "1", "replicas", "" + replicas), Setting.OF_CLUSTER);
+        definition = ClusterDefinition.create(settings, members, null, new byte[32], false);
+        for (int id = 1; id <= size; id++) {
+            nodes.add(new Node(id, root.resolve("node" + id), ports.get(id - 1).getLocalPort()));
+            ports.get(id - 1).close();
+        }
+    }
+
+    static TestCluster started(Path root, int size, int replicas) throws IOException {
+        TestCluster cluster = new TestCluster(root, size, replicas);
+        cluster.nodes.forEach(Node::start);
+        cluster.awaitSettled();
+        return cluster;
+    }
+
+    static ConditionFactory await() {
+        return Awaitility.await().pollInterval(Duration.ofMillis(20)).atMost(Duration.ofMillis(PATIENT_MS));
+    }
+
+    Node node(int id) {
+        return nodes.get(id - 1);
+    }
+
+    List<Node> running() {
+        return nodes.stream().filter(Node::isRunning).toList();
+    }
+
+    Node leader() {
+        return await().until(() -> running().stream().filter(Node::leads).toList(), leaders -> leaders.size() == 1)
+                .getFirst();
+    }
+
+    List<Node> others(Node node) {
+        return nodes.stream().filter(other -> other.id != node.id).toList();
+    }
+
+    void awaitSettled() {
+        await().until(() ->
+                running().stream().flatMap(node -> node.host.reports().stream()).allMatch(ReplicaReport::serving));
+    }
+
+    void add(int count, int paddingBytes) {
+        for (int i = 0; i < count; i++) {
+            add(running().getFirst(), paddingBytes, PATIENT_MS).join();
+        }
+    }
+
+    CompletableFuture<?> add(Node through, int paddingBytes, long timeoutMs) {
+        long number = numbers.incrementAndGet();
+        return through.router
+                .callLeader(SHARD, new NumberList.Add(number, paddingBytes), timeoutMs)
+                .thenRun(() -> confirmed.add(number));
+    }
+
+    /** Every replica comes to serve the same list, and it has every confirmed number. */
+    void assertNothingLost() {
+        add(1, 0);
+        await().ignoreExceptions().untilAsserted(() -> {
+            List<Long> truth = leader().read(true).all();
+            for (int voter : leader().report().orElseThrow().voters()) {
+                if (node(voter).isRunning()) {
+                    assertThat(node(voter).read(false).all()).isEqualTo(truth);
+                }
+            }
+        });
+        assertThat(running()
+                        .getFirst()
+                        .router
+                        .callLeader(SHARD, new NumberList.Read(true), PATIENT_MS)
+                        .join()
+                        .all())
+                .containsAll(confirmed);
+    }
+
+    /** Loses all of the host's messages from one node to another, answers included. */
+    void cut(Node from, Node to) {
+        cutLinks.add(List.of(from.id, to.id));
+    }
+
+    void isolate(Node node) {
+        for (Node other : others(node)) {
+            cut(node, other);
+            cut(other, node);
+        }
+    }
+
+    void heal() {
+        cutLinks.clear();
+    }
+
+    @Override
+    public void close() {
+        nodes.parallelStream().forEach(Node::stop);
+    }
+
+    static void copyFolder(Path from, Path to) throws IOException {
+        if (Files.exists(to)) {
+            FileUtils.deleteFully(to);
+        }
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        }
+    }
+
+    static void flipBit(Path file, long offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[(int) offset] ^= 4;
+        Files.write(file, bytes);
+    }
+
+    final class Node {
+        final int id;
+        final Path home;
+        final Map<String, String> settings = new HashMap<>(Map.of("data.dir", "../data", "disk.reserve", "1m"));
+        private final int port;
+        volatile RaftHost host;
+        volatile Router router;
+        volatile long clockOffsetMs;
+        private PeerTransport transport;
+
+        Node(int id, Path home, int port) {
+            this.id = id;
+            this.home = home;
+            this.port = port;
+            settings.put("node.id", "" + id);
+        }
+
+        synchronized void start() {
+            try {
+                NodeConfig config = new NodeConfig(
+                        Files.createDirectories(home.resolve("config")),
+                        definition,
+                        new Settings(settings, Setting.OF_NODE));
+                Directory directory = new Directory(members);
+                transport = new PeerTransport(id, definition.spec().clusterId(), directory, null);
+                transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+                Peers peers =
+                        new Peers(transport, directory, () -> Instant.now().plusMillis(clockOffsetMs));
+                router = new Router(transport, peers);
+                host = RaftHost.start(config, new LossyTransport(transport), peers, router, _ -> NumberList::new);
+                router.attach(host);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        /** Saves nothing that a crash would not have saved. */
+        synchronized void stop() {
+            RaftHost stopping = host;
+            host = null;
+            if (transport != null) {
+                transport.close();
+            }
+            if (stopping != null) {
+                stopping.close();
+            }
+        }
+
+        boolean isRunning() {
+            return host != null;
+        }
+
+        Optional<ReplicaReport> report() {
+            return Optional.ofNullable(host).stream()
+                    .flatMap(running -> running.reports().stream())
+                    .filter(report -> report.shard().equals(SHARD))
+                    .findFirst();
+        }
+
+        boolean leads() {
+            return report().filter(ReplicaReport::leading).isPresent();
+        }
+
+        boolean serves() {
+            return report().filter(ReplicaReport::serving).isPresent();
+        }
+
+        NumberList.Numbers read(boolean linearizable) {
+            return (NumberList.Numbers)
+                    host.handle(SHARD, new NumberList.Read(linearizable)).join();
+        }
+
+        Path data() {
+            return home.resolve("data");
+        }
+
+        Path shardFile(String name) {
+            return data().resolve(SHARD.toString()).resolve(name);
+        }
+
+        List<Path> logFiles(String prefix) throws IOException {
+            try (Stream<Path> paths = Files.walk(shardFile("log"))) {
+                return paths.filter(path -> path.getFileName().toString().startsWith(prefix))
+                        .sorted()
+                        .toList();
+            }
+        }
+
+        Object identity() throws IOException {
+            return new ShardFolder(data(), SHARD).readIdentity().orElseThrow();
+        }
+    }
+
+    private final class LossyTransport implements Transport {
+        private final Transport real;
+
+        LossyTransport(Transport real) {
+            this.real = real;
+        }
+
+        @Override
+        public int self() {
+            return real.self();
+        }
+
+        @Override
+        public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
+            if (cutLinks.contains(List.of(self(), node))) {
+                return lost(timeoutMs);
+            }
+            return real.call(node, request, timeoutMs)
+                    .thenCompose(answer -> cutLinks.contains(List.of(node, self()))
+                            ? lost(timeoutMs)
+                            : CompletableFuture.completedFuture(answer));
+        }
+
+        @Override
+        public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
+            real.serve(type, handler);
+        }
+
+        private static <R> CompletableFuture<R> lost(long timeoutMs) {
+            return CompletableFuture.supplyAsync(
+                    () -> {
+                        throw new Refusal(Refusal.Code.UNKNOWN, "the link is cut");
+                    },
+                    CompletableFuture.delayedExecutor(timeoutMs, TimeUnit.MILLISECONDS));
+        }
+    }
+}
