@@ -31,6 +31,7 @@ final class LoadOptions {
     private static final double PEAK_AT_FULL_SCALE = 250_000;
     private static final int USUAL_MAX_CONNECTIONS = 3_072;
     private static final int READ_CONNECTIONS = 512;
+    private static final int SPARE_FILES = 256;
     private static final int REAL_CLOCK_BUFFER_BYTES = 256 << 20;
     private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(3);
 
@@ -179,6 +180,11 @@ final class LoadOptions {
 
     private ClientOptions writer(ClusterOptions cluster, boolean manualClock) throws IOException {
         int maxConnections = connections == null ? USUAL_MAX_CONNECTIONS : connections;
+        long possible = Processes.maxOpenFiles() - READ_CONNECTIONS - SPARE_FILES;
+        if (connections != null && connections > possible) {
+            throw new IllegalArgumentException("the limit on open files allows " + possible
+                    + " connections; raise it with ulimit -n, or share them among --parts");
+        }
         // A manual clock is closed loop, and this buffer is its window: up to 200 requests of about 200 bytes a click.
         int bufferBytes =
                 manualClock ? Math.clamp(200L * 200 * requestSize, 1 << 20, 16 << 20) : REAL_CLOCK_BUFFER_BYTES;

@@ -1,0 +1,88 @@
+package clickledger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpsTest {
+    private static final String PASSWORD = "for-this-test";
+
+    private static HttpsServer server;
+    private static Path caFile;
+
+    @BeforeAll
+    static void startAServerWithACertificateForTheLoopbackAddress(@TempDir Path directory) throws Exception {
+        Path storeFile = directory.resolve("server.p12");
+        List<String> keytool = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
+        keytool.addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", "node", "-dname", "CN=node"));
+        keytool.addAll(List.of("-ext", "san=ip:127.0.0.1", "-storepass", PASSWORD, "-keystore", storeFile.toString()));
+        assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
+
+        KeyStore store = KeyStore.getInstance(storeFile.toFile(), PASSWORD.toCharArray());
+        String certificate = Base64.getMimeEncoder()
+                .encodeToString(store.getCertificate("node").getEncoded());
+        caFile = Files.writeString(
+                directory.resolve("ca.pem"),
+                "-----BEGIN CERTIFICATE-----\n" + certificate + "\n-----END CERTIFICATE-----\n");
+        KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+        keys.init(store, PASSWORD.toCharArray());
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(keys.getKeyManagers(), null, null);
+
+        server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setHttpsConfigurator(new HttpsConfigurator(tls));
+        server.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, 1);
+            exchange.getResponseBody().write('7');
+            exchange.close();
+        });
+        server.start();
+    }
+
+    @AfterAll
+    static void stop() {
+        server.stop(0);
+    }
+
+    @Test
+    void trustsTheGivenAuthority() {
+        try (ClickLedgerClient client = to("127.0.0.1").caFile(caFile).open()) {
+            assertThat(client.get("/v1/status").asInt()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void refusesAnUnknownAuthority() {
+        try (ClickLedgerClient client = to("127.0.0.1").open()) {
+            assertThatThrownBy(() -> client.get("/v1/status")).hasMessageContaining("certification path");
+        }
+    }
+
+    @Test
+    void refusesACertificateForAnotherName() {
+        try (ClickLedgerClient client = to("localhost").caFile(caFile).open()) {
+            assertThatThrownBy(() -> client.get("/v1/status")).hasMessageContaining("matching localhost");
+        }
+    }
+
+    private static ClientOptions to(String host) {
+        return ClickLedgerClient.to(
+                "https://" + host + ":" + server.getAddress().getPort());
+    }
+}
