@@ -68,12 +68,21 @@ final class LocalCopies implements ArchivedRows {
         return shared(writing, number, () -> {
             RawSegment rows = rawSegments.apply(number);
             return context.loop()
-                    .background(() -> format.write(context.files(), context.shard(), rows))
+                    .background(() -> writeUnlessOvertaken(number, rows))
                     .thenApply(written -> {
                         written.files().forEach(file -> arrived(number, file.ref()));
                         return written;
                     });
         });
+    }
+
+    /** Another writer's files may be listed and copied meanwhile, and then the raw rows are let go. */
+    private ArchivedSegment writeUnlessOvertaken(long number, RawSegment rows) {
+        try {
+            return format.write(context.files(), context.shard(), rows);
+        } catch (RuntimeException e) {
+            throw holds(number) ? new Refusal(Refusal.Code.CONFLICT, "segment " + number + " is listed already") : e;
+        }
     }
 
     /** Copies even files that are here already, since nothing has checked an unlisted file after it was written. */

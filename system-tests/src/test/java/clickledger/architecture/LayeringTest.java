@@ -1,0 +1,110 @@
+package clickledger.architecture;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.syntax.elements.GivenClassesConjunction;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** Holds the boundaries on which determinism and the recount's independence rest. */
+class LayeringTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("clickledger");
+
+    private static final Pattern OUTSIDE_WORLD = Pattern.compile("""
+            java\\.lang\\.System\\.(currentTimeMillis|nanoTime|getenv|getProperty|identityHashCode).*
+            | java\\.lang\\.(Thread|Runtime|ProcessBuilder)\\..*
+            | java\\.lang\\.Math\\.random.*
+            | java\\.time\\.(\\w+\\.now|Clock|ZoneId\\.systemDefault).*
+            | java\\.util\\.(Splittable)?Random\\.<init>\\(\\)
+            | java\\.util\\.(UUID\\.randomUUID|Timer).*
+            | java\\.util\\.concurrent\\.(ThreadLocalRandom|Executors|ForkJoinPool).*
+            | java\\.util\\.concurrent\\.CompletableFuture\\.(\\w*Timeout|delayedExecutor).*
+            | java\\.util\\.concurrent\\.CompletableFuture\\.\\w+Async\\((?!.*Executor).*
+            | java\\..*\\.parallel(Stream|Sort)?\\(.*
+            | java\\.security\\.SecureRandom.*
+            | java\\.(net|nio\\.file|nio\\.channels)\\..*
+            | java\\.io\\.(File|RandomAccessFile).*
+            """, Pattern.COMMENTS);
+
+    @Test
+    void eachModuleUsesOnlyThoseBelowIt() {
+        layeredArchitecture()
+                .consideringOnlyDependenciesInLayers()
+                .layer("core")
+                .definedBy("clickledger.core..")
+                .layer("storage")
+                .definedBy("clickledger.storage..")
+                .layer("recount")
+                .definedBy("clickledger.recount..")
+                .layer("cluster")
+                .definedBy("clickledger.cluster..")
+                .layer("server")
+                .definedBy("clickledger.server..")
+                .layer("client")
+                .definedBy("clickledger.client..")
+                .layer("loadgen")
+                .definedBy("clickledger.loadgen..")
+                .layer("cli")
+                .definedBy("clickledger.cli..")
+                .whereLayer("core")
+                .mayNotAccessAnyLayer()
+                .whereLayer("storage")
+                .mayOnlyAccessLayers("core")
+                .whereLayer("recount")
+                .mayNotAccessAnyLayer()
+                .whereLayer("cluster")
+                .mayOnlyAccessLayers("core", "storage")
+                .whereLayer("server")
+                .mayOnlyAccessLayers("core", "storage", "recount", "cluster")
+                .whereLayer("client")
+                .mayNotAccessAnyLayer()
+                .whereLayer("loadgen")
+                .mayOnlyAccessLayers("client")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void replicaLogicAndItsStorageHaveNoClockThreadFileSocketOrUnseededRandomness() {
+        deterministicClasses()
+                .should()
+                .accessTargetWhere(describe(
+                        "it reaches the outside world",
+                        (JavaAccess<?> access) -> OUTSIDE_WORLD
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyTheClusterModuleKnowsRatis() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("clickledger.cluster..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.ratis..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void thePackagesOfStorageHaveNoCycles() {
+        slices().matching("clickledger.storage.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    private static GivenClassesConjunction deterministicClasses() {
+        return noClasses()
+                .that()
+                .resideInAnyPackage("clickledger.core..", "clickledger.storage..")
+                .and()
+                .resideOutsideOfPackage("clickledger.storage.disk..");
+    }
+}

@@ -1,0 +1,65 @@
+package clickledger.simulation;
+
+import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
+
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Questions a healed cluster, letting simulated time pass until it answers. */
+record Inspector(World world) {
+    /** Without any progress. Messages that were lost before the healing may take this long to time out. */
+    static final long PATIENCE_MS = 90_000;
+
+    private static final long TIMEOUT_MS = 2000;
+    private static final long POLL_MS = 200;
+
+    <R> R ask(ShardId shard, Request<R> request) {
+        return await(shard, request, _ -> true);
+    }
+
+    <R> R await(ShardId shard, Request<R> request, Predicate<R> wanted) {
+        return poll(shard + " " + request, () -> world.outside().callLeader(shard, request, TIMEOUT_MS), wanted);
+    }
+
+    <R> R await(ShardId shard, Member member, Request<R> request, Predicate<R> wanted) {
+        int node = member.node().id();
+        return poll(
+                shard + " on node " + node + " " + request,
+                () -> world.outside().callReplica(node, shard, request, TIMEOUT_MS),
+                wanted);
+    }
+
+    void check(boolean holds, Invariant invariant, Supplier<String> detail) {
+        world.scheduler().check(holds, invariant, detail);
+    }
+
+    void checkEqual(Object actual, Object expected, Invariant invariant, String what) {
+        check(Objects.equals(actual, expected), invariant, () -> what + " is\n" + actual + "\nand not\n" + expected);
+    }
+
+    private <R> R poll(String what, Supplier<CompletableFuture<R>> call, Predicate<R> wanted) {
+        Scheduler scheduler = world.scheduler();
+        long deadlineMs = scheduler.nowMs() + PATIENCE_MS;
+        while (true) {
+            CompletableFuture<R> answer = call.get();
+            scheduler.runUntil(answer::isDone, 2 * TIMEOUT_MS);
+            boolean answered = answer.state() == CompletableFuture.State.SUCCESS;
+            if (answered && wanted.test(answer.resultNow())) {
+                return answer.resultNow();
+            }
+            check(
+                    scheduler.nowMs() < deadlineMs,
+                    LIVE_AFTER_HEALING,
+                    () -> what + " still gives " + (answered ? answer.resultNow() : answer));
+            scheduler.runFor(POLL_MS);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package clickledger.simulation;
+
+import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
+import static clickledger.testkit.CountingModel.DAY_MS;
+
+import clickledger.core.ledger.CountReads.ReadStatus;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.periods.GetPeriod;
+import clickledger.core.periods.Seal;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import clickledger.testkit.BorderTraffic;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** One seed's cluster, traffic and faults, from its creation to its audit. */
+final class Schedule {
+    /** How much a run did, which shows that it tested something. */
+    record Outcome(long fingerprint, int confirmed, int reads, int seals, long adjustments) {}
+
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final boolean miscounting;
+    private final World world;
+    private final ArchiveRows archive = new ArchiveRows();
+    private final Timekeeper time;
+    private final Writers writers;
+    private final Readers readers;
+    private final Faults faults;
+    private final Inspector inspector;
+    private final BorderTraffic traffic;
+
+    Schedule(long seed) {
+        this(seed, Setup.draw(seed), UnaryOperator.identity());
+    }
+
+    /** {@code tamper} lets a test plant a bug in the replicas. */
+    Schedule(long seed, Setup setup, UnaryOperator<Replica.Factory> tamper) {
+        scheduler = new Scheduler(seed);
+        random = scheduler.random();
+        miscounting = setup.miscounting();
+        world = new World(scheduler, setup.spec(), setup.nodes(), tamper.apply(setup.replicas()));
+        world.serveNodeRequests(new ModelRecount(world, archive));
+        time = new Timekeeper(world);
+        writers = new Writers(world);
+        readers = new Readers(world, time);
+        faults = new Faults(world);
+        inspector = new Inspector(world);
+        traffic = new BorderTraffic(new Random(seed), world.spec().calendar(), setup.clickIds());
+    }
+
+    World world() {
+        return world;
+    }
+
+    Outcome run() {
+        faults.start();
+        work(20 + random.nextInt(150), scheduler.chance(0.03) ? 70 : 4);
+        faults.heal();
+        return audit(sealAll());
+    }
+
+    /** Sends, reads and moves the clock, about six times a simulated second, for at most so many days. */
+    void work(int steps, int days) {
+        for (int step = 0; step < steps; step++) {
+            scheduler.runFor(random.nextInt(300));
+            readers.readSomething();
+            int kind = random.nextInt(20);
+            if (kind < 12) {
+                writers.sendAttempts(Stream.generate(() -> traffic.attempt(time.nowMs()))
+                        .limit(1 + random.nextInt(6))
+                        .toList());
+            } else if (kind < 16) {
+                writers.sendVerdicts(Stream.generate(traffic::verdict)
+                        .limit(1 + random.nextInt(3))
+                        .toList());
+            } else if (kind < 18) {
+                long nextMs = traffic.nextTimeMs(time.nowMs());
+                time.advanceTo(nextMs < world.spec().createdAtMs() + days * DAY_MS ? nextMs : time.nowMs() + 1);
+            }
+        }
+    }
+
+    /** Lets every period that has anything billed to it seal, and returns the last one's cut. */
+    long sealAll() {
+        boolean answered = scheduler.runUntil(writers::allAnswered, Inspector.PATIENCE_MS);
+        scheduler.check(answered, LIVE_AFTER_HEALING, () -> "a write is never confirmed");
+        // A lost request may still arrive, for as long as the network holds messages.
+        scheduler.runUntil(world.network()::holdsNothingBack, Inspector.PATIENCE_MS);
+        BillingCalendar calendar = world.spec().calendar();
+        int lastPeriod = calendar.periodOf(time.nowMs() + DAY_MS / 24);
+        long endMs = calendar.cutMs(lastPeriod);
+        time.advanceTo(endMs);
+        for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
+            inspector.await(ShardId.CONTROL, new GetPeriod(period), status -> status.seal() != null);
+        }
+        for (ShardId ledger : world.spec().shards(ShardId.Kind.LEDGER)) {
+            inspector.await(ledger, new ReadStatus(), status -> status.watermarkMs() >= endMs);
+        }
+        return endMs;
+    }
+
+    Outcome audit(long endMs) {
+        int lastPeriod = world.spec().calendar().firstUncutPeriod(endMs) - 1;
+        readers.readPeriods();
+        List<Truth> truths = new ArchiveAudit(inspector, archive, writers).run(endMs);
+        new LedgerAudit(inspector, readers, truths).run(miscounting);
+        SealAudit audit = new SealAudit(inspector, truths);
+        long adjustments = 0;
+        for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
+            Seal seal = inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal();
+            audit.check(seal);
+            adjustments += seal.recount().adjustments();
+        }
+        int seals = lastPeriod - world.spec().firstPeriod() + 1;
+        return new Outcome(
+                scheduler.fingerprint(), writers.confirmed.size(), readers.counts.size(), seals, adjustments);
+    }
+}

@@ -1,0 +1,99 @@
+package clickledger.simulation;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.Stored;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.World;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Clients that send each request until it is answered, and note what they were told. Every delivery carries its own
+ * number in a field that the rules ignore, so that it can be told from its retries in the archive.
+ */
+final class Writers {
+    private static final long TIMEOUT_MS = 4000;
+    private static final int LONGEST_BACKOFF_MS = 1000;
+
+    final Set<Object> sent = new HashSet<>();
+    final List<Truth.Judged> confirmed = new ArrayList<>();
+    final List<Object> certainlyNotStored = new ArrayList<>();
+
+    private final World world;
+    private int unanswered;
+
+    Writers(World world) {
+        this.world = world;
+    }
+
+    boolean allAnswered() {
+        return unanswered == 0;
+    }
+
+    void sendAttempts(List<Attempt> attempts) {
+        byShard(attempts, Attempt::clickId).forEach((shard, items) -> {
+            unanswered++;
+            deliver(shard, items, this::numbered, some -> new StoreAttempts(AttemptRows.pack(some), some.size()));
+        });
+    }
+
+    void sendVerdicts(List<Verdict> verdicts) {
+        byShard(verdicts, Verdict::clickId).forEach((shard, items) -> {
+            unanswered++;
+            deliver(shard, items, this::numbered, StoreVerdicts::new);
+        });
+    }
+
+    private <T> void deliver(
+            ShardId shard, List<T> items, Function<T, T> number, Function<List<T>, Request<Stored>> request) {
+        List<T> delivery = new ArrayList<>();
+        for (T item : items) {
+            delivery.add(number.apply(item));
+            sent.add(delivery.getLast());
+        }
+        world.outside().callLeader(shard, request.apply(delivery), TIMEOUT_MS).whenComplete((stored, failure) -> {
+            world.scheduler().trace(() -> delivery + " -> " + (failure == null ? stored.stampMs() : failure));
+            if (failure == null) {
+                unanswered--;
+                for (int i = 0; i < delivery.size(); i++) {
+                    confirmed.add(new Truth.Judged(delivery.get(i), stored.stampMs(), stored.status(i)));
+                }
+                return;
+            }
+            if (Refusal.of(failure).code() != Refusal.Code.UNKNOWN) {
+                certainlyNotStored.addAll(delivery);
+            }
+            int backoffMs = world.scheduler().random().nextInt(LONGEST_BACKOFF_MS);
+            world.scheduler().after(backoffMs, () -> deliver(shard, items, number, request));
+        });
+    }
+
+    private Attempt numbered(Attempt of) {
+        return new Attempt(
+                of.clickId(), of.advertiserId(), of.adId(), of.eventTimeMs(), of.costMicros(), "#" + sent.size());
+    }
+
+    private Verdict numbered(Verdict of) {
+        return new Verdict(of.verdictId(), of.clickId(), of.action(), "#" + sent.size(), of.eventTimeMs(), of.author());
+    }
+
+    private <T> Map<ShardId, List<T>> byShard(List<T> items, Function<T, String> clickId) {
+        return items.stream()
+                .collect(groupingBy(
+                        item -> world.spec().clickShardOf(clickId.apply(item)), LinkedHashMap::new, toList()));
+    }
+}

@@ -1,0 +1,34 @@
+package clickledger.simulation.world;
+
+/** What every schedule must keep. The first five are the product's promises. */
+public enum Invariant {
+    /** What was confirmed is in the archive with its stamp, and what was refused as not stored is not. */
+    CONFIRMED_IS_KEPT,
+
+    /** Answers and totals are those that the rules give for the archive's rows. */
+    COUNTED_EXACTLY_ONCE,
+
+    /** Revisions are gapless, add up and never go negative, and whatever a reader saw stays in the ledger. */
+    REVISIONS_ARE_ONLY_APPENDED,
+
+    /** A watermark never goes back, and a read includes everything stamped before its watermark. */
+    WATERMARK_IS_TRUE,
+
+    /** A seal and its invoices bill what the rules bill to the period, and never change. */
+    SEAL_IS_EXACT_AND_FINAL,
+
+    /** Positions are gapless, stamps never go back, and no segment spans a cut. */
+    ARCHIVE_IS_WHOLE,
+
+    /** The same entry gives the same result on every replica, and in the end they hold the same. */
+    REPLICAS_AGREE,
+
+    /** A durable checkpoint's files are all there, unchanged. */
+    CHECKPOINT_IS_WHOLE,
+
+    /** Nothing throws, and no request fails but with a refusal. */
+    NO_REPLICA_FAILS,
+
+    /** Once the faults end, every request is answered, the watermark catches up and every cut period seals. */
+    LIVE_AFTER_HEALING
+}

@@ -1,0 +1,122 @@
+package clickledger.simulation.world;
+
+import clickledger.core.io.Wire;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** Carries requests and answers, encoded as on the wire. It loses, repeats, delays and so reorders them. */
+public final class Network {
+    /** The sender of the clients' requests, which no partition separates from any node. */
+    public static final int OUTSIDE = 0;
+
+    private record Link(int from, int to) {}
+
+    private static final int USUAL_DELAY_MS = 4;
+    private static final int LONGEST_DELAY_MS = 4000;
+
+    /** TCP loses a message only with its connection, and the transport fails the calls of one that goes silent. */
+    private static final int SILENCE_MS = 20_000;
+
+    private final Scheduler scheduler;
+    private final Set<Link> cut = new HashSet<>();
+    private double trouble;
+    private long heldUntilMs;
+
+    Network(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** The probability, each, that a message is lost, repeated or held for seconds. */
+    public void setTrouble(double probability) {
+        trouble = probability;
+    }
+
+    public void cut(int from, int to) {
+        scheduler.trace(() -> "nothing gets from node " + from + " to node " + to);
+        cut.add(new Link(from, to));
+    }
+
+    public void heal() {
+        scheduler.trace(() -> "the network heals");
+        cut.clear();
+    }
+
+    /** Whether every request that a client gave up on has had the time to arrive and take effect. */
+    public boolean holdsNothingBack() {
+        return scheduler.nowMs() > heldUntilMs;
+    }
+
+    boolean connects(int a, int b) {
+        return passes(a, b) && passes(b, a);
+    }
+
+    <R> CompletableFuture<R> call(
+            int from,
+            int to,
+            Request<R> request,
+            long timeoutMs,
+            Executor caller,
+            Function<Request<?>, CompletableFuture<?>> server) {
+        CompletableFuture<R> answer = new CompletableFuture<>();
+        Runnable serve =
+                () -> server.apply(from == to ? request : copy(request)).whenComplete((value, failure) -> {
+                    @SuppressWarnings("unchecked") // A replica answers each request with its answer type.
+                    R typed = (R) (failure != null || from == to ? value : copy(value));
+                    send(
+                            to,
+                            from,
+                            () -> caller.execute(() -> {
+                                if (failure == null) {
+                                    answer.complete(typed);
+                                } else {
+                                    answer.completeExceptionally(Refusal.of(failure));
+                                }
+                            }));
+                });
+        send(from, to, serve);
+        // A client's repeats are its own retries, so that "certainly not stored" can be checked.
+        if (from != OUTSIDE && from != to && scheduler.chance(trouble)) {
+            scheduler.after(scheduler.random().nextInt(LONGEST_DELAY_MS), () -> send(from, to, serve));
+        }
+        scheduler.after(Math.min(timeoutMs, SILENCE_MS), () -> {
+            if (!answer.isDone()) {
+                if (from == OUTSIDE) {
+                    heldUntilMs = scheduler.nowMs() + 2 * LONGEST_DELAY_MS;
+                }
+                caller.execute(() -> answer.completeExceptionally(new Refusal(Refusal.Code.UNKNOWN, "no answer")));
+            }
+        });
+        return answer;
+    }
+
+    boolean loses() {
+        return scheduler.chance(trouble);
+    }
+
+    private void send(int from, int to, Runnable arrival) {
+        if (from == to) {
+            scheduler.after(0, arrival);
+        } else if (passes(from, to) && !loses()) {
+            int delayMs = 1 + scheduler.random().nextInt(scheduler.chance(trouble) ? LONGEST_DELAY_MS : USUAL_DELAY_MS);
+            scheduler.after(delayMs, arrival);
+        }
+    }
+
+    private boolean passes(int from, int to) {
+        return cut.isEmpty() || !cut.contains(new Link(from, to));
+    }
+
+    @SuppressWarnings("unchecked") // It is decoded as its own class.
+    private <T> T copy(T message) {
+        try {
+            return (T) Wire.decode(Wire.encode(message), message.getClass());
+        } catch (RuntimeException e) {
+            throw scheduler.fail(Invariant.NO_REPLICA_FAILS, message + " doesn't survive the wire", e);
+        }
+    }
+}

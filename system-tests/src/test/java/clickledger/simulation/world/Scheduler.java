@@ -1,0 +1,99 @@
+package clickledger.simulation.world;
+
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The simulation's one thread, its time and its only source of chance. */
+public final class Scheduler {
+    private record Event(long atMs, long order, Runnable task) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return atMs == other.atMs ? Long.compare(order, other.order) : Long.compare(atMs, other.atMs);
+        }
+    }
+
+    private static final int MAX_EVENTS_PER_MS = 200_000;
+    private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
+
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final SplittableRandom random;
+    private long nowMs;
+    private long scheduled;
+    private int eventsThisMs;
+    private Violation violation;
+
+    public Scheduler(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    public SplittableRandom random() {
+        return random;
+    }
+
+    public boolean chance(double probability) {
+        return random.nextDouble() < probability;
+    }
+
+    public long nowMs() {
+        return nowMs;
+    }
+
+    /** Equal for two runs that took the same course. */
+    public long fingerprint() {
+        return scheduled * 31 + nowMs;
+    }
+
+    public void after(long delayMs, Runnable task) {
+        events.add(new Event(nowMs + Math.max(0, delayMs), scheduled++, task));
+    }
+
+    public void runFor(long durationMs) {
+        runUntil(() -> false, durationMs);
+    }
+
+    /** Returns whether the condition came true in time. */
+    public boolean runUntil(BooleanSupplier condition, long timeoutMs) {
+        long deadlineMs = nowMs + timeoutMs;
+        while (violation == null && !condition.getAsBoolean()) {
+            if (events.isEmpty() || events.peek().atMs() > deadlineMs) {
+                nowMs = deadlineMs;
+                return false;
+            }
+            Event event = events.remove();
+            eventsThisMs = event.atMs() == nowMs ? eventsThisMs + 1 : 0;
+            nowMs = event.atMs();
+            check(eventsThisMs < MAX_EVENTS_PER_MS, Invariant.LIVE_AFTER_HEALING, () -> "a loop spins");
+            try {
+                event.task().run();
+            } catch (Node.Crash _) {
+                // The node has stopped its replicas already.
+            }
+        }
+        if (violation != null) {
+            throw violation;
+        }
+        return true;
+    }
+
+    /** Also remembers the violation, because a future's callback would swallow it. */
+    public Violation fail(Invariant invariant, String detail, Throwable cause) {
+        if (violation == null) {
+            violation = new Violation(invariant, detail + " (at " + nowMs + " ms)", cause);
+        }
+        return violation;
+    }
+
+    public void check(boolean holds, Invariant invariant, Supplier<String> detail) {
+        if (!holds) {
+            throw fail(invariant, detail.get(), null);
+        }
+    }
+
+    public void trace(Supplier<String> line) {
+        if (TRACE) {
+            System.out.printf("%7d %s%n", nowMs, line.get());
+        }
+    }
+}
