@@ -83,7 +83,7 @@ enum PlantedBug {
             case READS_SKIP_THE_BARRIER -> onContext(real, "readBarrier", (_, _) -> completedFuture(Done.DONE));
             case CHECKPOINT_IS_NOT_AWAITED ->
                 onContext(real, "save", (checkpoint, save) -> {
-                    save.apply(checkpoint);
+                    var _ = save.apply(checkpoint);
                     return completedFuture(Done.DONE);
                 });
             case LAST_ENTRY_IS_REPLAYED ->

@@ -61,7 +61,7 @@ final class Readers {
     }
 
     void readSomething() {
-        long advertiserId = 1 + scheduler.random().nextInt(ADVERTISERS);
+        long advertiserId = 1L + scheduler.random().nextInt(ADVERTISERS);
         switch (scheduler.random().nextInt(6)) {
             case 0 -> readPeriods();
             case 1 ->
