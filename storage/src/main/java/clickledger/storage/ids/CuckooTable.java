@@ -17,6 +17,7 @@ final class CuckooTable {
     /** Freeing shared memory pauses every thread, so small tables are left to the garbage collector. */
     private static final int MAX_COLLECTED_BYTES = 64 * 1024;
 
+    private static final int ROOMY_ENTRIES = 15;
     private static final int COPY_BYTES = 16 * 1024;
 
     private final int depth;
@@ -86,6 +87,18 @@ final class CuckooTable {
             overflow.add(overflowed(first, second, entry));
         }
         size++;
+    }
+
+    /** As {@link #add}, for a table that is being filled: while the first line has room to spare, it skips the other. */
+    void addQuickly(long hash, long segment) {
+        long first = firstLine(hash);
+        int count = Line.count(memory, first);
+        if (count < ROOMY_ENTRIES) {
+            Line.append(memory, first, count, entry(hash, segment));
+            size++;
+        } else {
+            add(hash, segment);
+        }
     }
 
     /** Takes out an entry that was added. Equal entries are interchangeable, so no other id loses its own. */

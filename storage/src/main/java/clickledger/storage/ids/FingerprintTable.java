@@ -231,7 +231,7 @@ final class FingerprintTable {
     private record Filler(CuckooTable table, long segment) implements IdVisitor {
         @Override
         public void present(long hash) {
-            table.add(hash, segment);
+            table.addQuickly(hash, segment);
         }
 
         @Override

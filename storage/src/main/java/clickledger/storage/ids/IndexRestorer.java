@@ -10,6 +10,7 @@ import clickledger.core.io.FileStore;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Makes lost rows and locator files again. They are a function of the log, so replaying a segment's raw rows into an
@@ -23,6 +24,7 @@ final class IndexRestorer {
     private final byte[] state;
     private final List<Segment> segments;
     private final Set<FileRef> wanted;
+    private final Set<FileRef> foundDamaged = new HashSet<>();
 
     IndexRestorer(
             SegmentedIdIndex.Settings settings,
@@ -39,6 +41,21 @@ final class IndexRestorer {
     }
 
     void restore() {
+        int known;
+        do {
+            known = foundDamaged.size();
+            replayWanted();
+        } while (foundDamaged.size() > known);
+        // What is left depends on segments that are no longer kept: it is in the oldest day, or a duplicate in it
+        // carries a click from before that. Only the whole archive can tell.
+        segments.reversed().stream()
+                .filter(segment ->
+                        isWanted(segment) && segments.getFirst().info().number() > 0)
+                .findFirst()
+                .ifPresent(last -> replay(0, last.info().number()));
+    }
+
+    private void replayWanted() {
         for (int first = 0; first < segments.size(); first++) {
             if (isWanted(segments.get(first))) {
                 int last = first;
@@ -51,13 +68,6 @@ final class IndexRestorer {
                 first = last;
             }
         }
-        // What is left depends on segments that are no longer kept: it is in the oldest day, or a duplicate in it
-        // carries a click from before that. Only the whole archive can tell.
-        segments.reversed().stream()
-                .filter(segment ->
-                        isWanted(segment) && segments.getFirst().info().number() > 0)
-                .findFirst()
-                .ifPresent(last -> replay(0, last.info().number()));
     }
 
     private boolean isWanted(Segment segment) {
@@ -82,8 +92,14 @@ final class IndexRestorer {
                 }
                 index.checkpointSaved(written);
             }
-        } catch (DamagedFileException _) {
-            // The caller finds the files still damaged, and reports them.
+        } catch (DamagedFileException damage) {
+            // A file that the replay leans on may be damaged unnoticed, and is then restored first. Any other damage
+            // leaves the wanted files as they are, and the caller reports them.
+            segments.stream()
+                    .map(Segment::write)
+                    .flatMap(files -> Stream.of(files.rows(), files.locator()))
+                    .filter(file -> file.name().equals(damage.file()) && foundDamaged.add(file))
+                    .forEach(wanted::add);
         }
     }
 

@@ -45,6 +45,18 @@ class IndexRestorerTest {
     }
 
     @Test
+    void alsoRestoresTheDamagedFilesThatItLeansOn() throws Exception {
+        IdCheckpoint checkpoint = fill(new Random(9), 3, true);
+        Map<String, byte[]> before = contents();
+        before.replaceAll((_, bytes) -> bytes.clone());
+        checked.files.bytes(Formats.locatorName(19))[50] ^= 1;
+
+        restore(checkpoint, lose(checkpoint, file -> file.name().equals(Formats.locatorName(20))));
+
+        assertSameContents(before);
+    }
+
+    @Test
     void leavesAloneWhatItHasNoSourceFor() throws Exception {
         IdCheckpoint checkpoint = fill(new Random(8), 3, false);
         List<FileRef> lost = lose(checkpoint, file -> file.name().equals(Formats.rowsName(5)));
