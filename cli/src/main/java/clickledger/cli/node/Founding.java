@@ -7,14 +7,11 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
+import clickledger.server.auth.Secrets;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 public record Founding(ClusterDefinition definition, String adminToken, Settings settings) {
     public static final String ADMIN_TOKEN_FILE = "admin.token";
 
-    private static final int TOKEN_BYTES = 24;
-
     public static Founding of(
             List<Member> founders, Map<String, String> texts, @Nullable Instant manualClock, boolean local) {
         Settings settings = new Settings(
@@ -34,11 +29,11 @@ public record Founding(ClusterDefinition definition, String adminToken, Settings
                 Stream.concat(Setting.OF_CLUSTER.stream(), Setting.OF_NODE.stream())
                         .filter(setting -> !setting.equals(Setting.NODE_ID))
                         .toList());
-        byte[] secret = new byte[TOKEN_BYTES];
-        new SecureRandom().nextBytes(secret);
-        String token = "cl_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+        String token = Secrets.create();
         return new Founding(
-                ClusterDefinition.create(settings, founders, manualClock, sha256(token), local), token, settings);
+                ClusterDefinition.create(settings, founders, manualClock, Secrets.sha256(token), local),
+                token,
+                settings);
     }
 
     /** Writes one node's configuration. What the operator set wins over {@code defaults}. */
@@ -54,13 +49,5 @@ public record Founding(ClusterDefinition definition, String adminToken, Settings
 
     public void writeAdminToken(Path directory) throws IOException {
         Durable.replace(directory.resolve(ADMIN_TOKEN_FILE), (adminToken + "\n").getBytes(UTF_8));
-    }
-
-    private static byte[] sha256(String token) {
-        try {
-            return MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8));
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError(e);
-        }
     }
 }

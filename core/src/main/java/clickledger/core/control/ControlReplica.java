@@ -8,6 +8,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import clickledger.core.tokens.TokenTable;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -35,6 +36,7 @@ public final class ControlReplica implements Replica {
         Map<String, byte[]> saved = checkpoint == null ? Map.of() : load(checkpoint);
         ClusterClock clock = add("clock", saved, ClusterClock::new);
         add("periods", saved, (control, state) -> new Periods(control, state, clock));
+        add("tokens", saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse));
         saved.keySet().forEach(this::concern);
     }
 

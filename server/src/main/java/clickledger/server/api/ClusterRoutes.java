@@ -10,6 +10,7 @@ import clickledger.core.periods.PeriodStatus;
 import clickledger.core.periods.SetClock;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
+import clickledger.server.auth.TokenCache;
 import clickledger.server.http.Call;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
@@ -32,6 +33,7 @@ final class ClusterRoutes {
 
     private final NodeServices node;
     private final Seals seals;
+    private final TokenCache tokens;
 
     /**
      * The cluster as one node sees it. What needs a shard that doesn't answer is null.
@@ -90,8 +92,9 @@ final class ClusterRoutes {
 
     record Clock(Instant now) {}
 
-    ClusterRoutes(NodeServices node, Seals seals) {
+    ClusterRoutes(NodeServices node, Seals seals, TokenCache tokens) {
         this.node = node;
+        this.tokens = tokens;
         this.seals = seals;
     }
 
@@ -195,6 +198,9 @@ final class ClusterRoutes {
                 throw Problem.unavailable(replica.shard() + " has no leader in reach");
             }
         }
+        if (!tokens.isLoaded()) {
+            throw Problem.unavailable("this node has not got the tokens from the control shard yet");
+        }
         return new Readiness(true);
     }
 
@@ -204,6 +210,7 @@ final class ClusterRoutes {
         }
         long nowMs = Values.timeMs(
                 "now", Values.required("now", call.json(ClockSetting.class).now()));
+        call.noteForAudit("now " + Instant.ofEpochMilli(nowMs));
         return node.ask(ShardId.CONTROL, new SetClock(nowMs)).thenApply(_ -> new Clock(Instant.ofEpochMilli(nowMs)));
     }
 

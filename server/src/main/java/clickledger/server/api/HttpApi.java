@@ -1,6 +1,7 @@
 package clickledger.server.api;
 
-import clickledger.server.auth.AdminToken;
+import clickledger.server.auth.TokenCache;
+import clickledger.server.auth.TokenRoutes;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.HttpServer;
 import clickledger.server.http.OpenApi;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP API: the route table, and the server that serves it. */
 public final class HttpApi implements AutoCloseable {
+    private final TokenCache tokens;
     private final List<Route> routes;
     private final HttpServer server;
 
@@ -27,11 +29,12 @@ public final class HttpApi implements AutoCloseable {
             NodeServices node,
             byte[] adminTokenSha256,
             List<Route> moreRoutes) {
-        routes = routeTable(node, moreRoutes);
+        tokens = new TokenCache(node.shards(), adminTokenSha256);
+        routes = routeTable(node, tokens, moreRoutes);
         HttpMetrics metrics = new HttpMetrics(node.metrics());
-        server = new HttpServer(
-                address, tls, limits, new HttpServer.Service(routes, new AdminToken(adminTokenSha256), metrics));
+        server = new HttpServer(address, tls, limits, new HttpServer.Service(routes, tokens, metrics));
         metrics.watch(server);
+        tokens.poll();
     }
 
     /** Starts with limits that fit the heap. {@code moreRoutes} are those that need more than {@link NodeServices}. */
@@ -55,10 +58,11 @@ public final class HttpApi implements AutoCloseable {
 
     @Override
     public void close() {
+        tokens.close();
         server.close();
     }
 
-    private static List<Route> routeTable(NodeServices node, List<Route> moreRoutes) {
+    private static List<Route> routeTable(NodeServices node, TokenCache tokens, List<Route> moreRoutes) {
         Seals seals = new Seals(node);
         List<Route> routes = new ArrayList<>();
         routes.addAll(new Gateway(node.spec(), node.shards(), node.metrics()).routes());
@@ -67,7 +71,8 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new StoryRoutes(node).routes());
         routes.addAll(new PeriodRoutes(node).routes());
         routes.addAll(new InvoiceRoutes(node, seals).routes());
-        routes.addAll(new ClusterRoutes(node, seals).routes());
+        routes.addAll(new ClusterRoutes(node, seals, tokens).routes());
+        routes.addAll(new TokenRoutes(node, tokens).routes());
         routes.addAll(moreRoutes);
         routes.add(new MetricsRoute(node, seals).route());
         return OpenApi.describing(routes);

@@ -1,9 +1,6 @@
 package clickledger.server.http;
 
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.regex.Pattern;
@@ -17,34 +14,27 @@ public final class Call {
     private static final Pattern SPACE_BEFORE_OFFSET =
             Pattern.compile("(?<=:\\d\\d(?:\\.\\d{1,9})?) (?=\\d\\d:\\d\\d$)");
 
-    private final @Nullable Caller caller;
-    private final HttpHeaders headers;
-    private final Map<String, String> variables;
-    private final QueryStringDecoder uri;
+    private final Exchange exchange;
     private final byte[] body;
     private final ScheduledExecutorService loop;
 
-    Call(
-            @Nullable Caller caller,
-            HttpHeaders headers,
-            Map<String, String> variables,
-            QueryStringDecoder uri,
-            byte[] body,
-            ScheduledExecutorService loop) {
-        this.loop = loop;
-        this.caller = caller;
-        this.headers = headers;
-        this.variables = variables;
-        this.uri = uri;
+    Call(Exchange exchange, byte[] body, ScheduledExecutorService loop) {
+        this.exchange = exchange;
         this.body = body;
+        this.loop = loop;
+    }
+
+    /** Says in an audited route's log line what was asked. It must be checked text, and never a secret. */
+    public void noteForAudit(String note) {
+        exchange.auditNote = note;
     }
 
     public Caller caller() {
-        return Objects.requireNonNull(caller, "an open route has no caller");
+        return Objects.requireNonNull(exchange.caller, "an open route has no caller");
     }
 
     public @Nullable String header(CharSequence name) {
-        return headers.get(name);
+        return exchange.head.headers().get(name);
     }
 
     /** The connection's network thread. Short work that continues there costs no hand-off. */
@@ -63,13 +53,13 @@ public final class Call {
 
     /** A variable of the path, or else a query parameter. */
     public @Nullable String optionalText(String name) {
-        String variable = variables.get(name);
+        String variable = exchange.variables.get(name);
         if (variable != null) {
             return variable;
         }
         List<String> values;
         try {
-            values = uri.parameters().getOrDefault(name, List.of());
+            values = exchange.uri.parameters().getOrDefault(name, List.of());
         } catch (IllegalArgumentException e) {
             throw Problem.invalid("the query has a bad percent escape");
         }

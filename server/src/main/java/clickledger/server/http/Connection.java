@@ -271,7 +271,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void regulateInput() {
-        boolean room = waiting.size() + started.size() < MAX_PIPELINED && channel.isWritable();
+        // Once the output is shut, the channel is never writable again, but the input must still be drained.
+        boolean room = closeAtMs != NEVER || (waiting.size() + started.size() < MAX_PIPELINED && channel.isWritable());
         if (room != channel.config().isAutoRead()) {
             channel.config().setAutoRead(room);
             requestStartMs = receiving == null ? NEVER : nowMs();

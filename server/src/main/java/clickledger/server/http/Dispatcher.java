@@ -84,7 +84,14 @@ final class Dispatcher {
         Route route = exchange.route;
         observer.answered(route, status, System.nanoTime() - exchange.startNs);
         if (route != null && route.audited() && exchange.caller != null) {
-            AUDIT.info("{} {} by token {}: {}", route.method(), exchange.uri.rawPath(), exchange.caller.name(), status);
+            // The path is the route's own, since a client's could hold anything, a secret too.
+            AUDIT.info(
+                    "{} {} by {} answered {}{}",
+                    route.method(),
+                    route.path(),
+                    exchange.caller.name(),
+                    status,
+                    exchange.auditNote.isEmpty() ? "" : ": " + exchange.auditNote);
         }
     }
 
@@ -141,7 +148,7 @@ final class Dispatcher {
     }
 
     private static CompletableFuture<Reply> handle(Exchange exchange, byte[] body, EventLoop loop) {
-        Call call = new Call(exchange.caller, exchange.head.headers(), exchange.variables, exchange.uri, body, loop);
+        Call call = new Call(exchange, body, loop);
         return Objects.requireNonNull(exchange.route).handler().handle(call);
     }
 

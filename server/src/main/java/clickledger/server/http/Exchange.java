@@ -6,7 +6,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One request and its answer on their way through a {@link Connection}. It belongs to that connection's thread. */
+/** One request and its answer on their way through a {@link Connection}. It belongs to that connection's thread, but is lent to the handler while it runs. */
 final class Exchange {
     /** The stages, in order. A refusal skips to {@link #ANSWERED}. */
     enum Stage {
@@ -25,6 +25,7 @@ final class Exchange {
     boolean keepAlive;
     boolean owesContinue;
     long receivedBytes;
+    String auditNote = "";
     Map<String, String> variables = Map.of();
 
     @Nullable

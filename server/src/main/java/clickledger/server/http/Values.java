@@ -21,6 +21,9 @@ public final class Values {
     /** The end of the year 9999, past which RFC 3339 can't go. */
     private static final long LAST_EPOCH_MS = 253_402_300_799_999L;
 
+    /** RFC 3339 allows this for a UTC time whose local offset is unknown, but the parser does not. */
+    private static final String UTC_FROM_ELSEWHERE = "-00:00";
+
     private static final int MAX_QUOTED_CHARS = 48;
     private static final long NOT_DIGITS = -1;
     private static final long OVERFLOW = -2;
@@ -78,6 +81,10 @@ public final class Values {
             }
             cause = "names a leap second that there never was";
         } catch (DateTimeException e) {
+            String time = new String(text, offset, length);
+            if (time.endsWith(UTC_FROM_ELSEWHERE)) {
+                return timeMs(field, time.substring(0, length - UTC_FROM_ELSEWHERE.length()) + "Z");
+            }
             cause = "is not a valid time";
         }
         throw Problem.invalid(field + " " + quote(new String(text, offset, length)) + " " + cause

@@ -1,0 +1,26 @@
+package clickledger.core.tokens;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cluster keeps of a token: everything but the secret.
+ *
+ * @param name never used twice, because verdicts and the audit log name their author by it
+ * @param advertiserId set exactly for the role {@link Role#ADVERTISER}
+ * @param sha256 of the secret, in hex. Secrets are random and long, so a slow hash would add nothing
+ */
+public record Token(
+        String name,
+        Role role,
+        @Nullable Long advertiserId,
+        String sha256,
+        Act created,
+        @Nullable Act revoked) {
+
+    /** When something was done to a token, and with which other token. */
+    public record Act(long atMs, String by) {}
+
+    Token revokedBy(Act act) {
+        return new Token(name, role, advertiserId, sha256, created, act);
+    }
+}

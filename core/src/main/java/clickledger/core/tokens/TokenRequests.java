@@ -1,0 +1,32 @@
+package clickledger.core.tokens;
+
+import clickledger.core.replica.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the control shard answers about tokens. */
+public final class TokenRequests {
+    private TokenRequests() {}
+
+    /** Fails with {@code CONFLICT} if a token with another hash has the name, or if there is no room. */
+    public record Create(String name, Role role, @Nullable Long advertiserId, String sha256, String by)
+            implements Request<Token> {}
+
+    /** Fails with {@code NOT_FOUND} if no token has the name. */
+    public record Revoke(String name, String by) implements Request<Token> {}
+
+    /** The tokens whose names follow {@code afterName}, in order of name. */
+    public record ListTokens(String afterName, int limit) implements Request<Tokens> {}
+
+    public record Tokens(List<Token> tokens, boolean more) {}
+
+    /**
+     * The tokens that changed after a version of the table, for a node's cache. The empty table has version 0.
+     *
+     * @param linearizable if false, any replica answers with what it has
+     */
+    public record ReadChanges(long afterVersion, boolean linearizable) implements Request<Changes> {}
+
+    /** Whoever applies these is at {@code version}. */
+    public record Changes(List<Token> tokens, long version, boolean more) {}
+}

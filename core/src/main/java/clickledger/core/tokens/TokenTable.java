@@ -1,0 +1,135 @@
+package clickledger.core.tokens;
+
+import clickledger.core.control.Concern;
+import clickledger.core.control.ControlContext;
+import clickledger.core.io.Wire;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.tokens.TokenRequests.Changes;
+import clickledger.core.tokens.TokenRequests.Create;
+import clickledger.core.tokens.TokenRequests.ListTokens;
+import clickledger.core.tokens.TokenRequests.ReadChanges;
+import clickledger.core.tokens.TokenRequests.Revoke;
+import clickledger.core.tokens.TokenRequests.Tokens;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The control shard's tokens. Its state is the list of their changes, and its version that list's length. */
+public final class TokenTable implements Concern {
+    /** Revoked ones count too. The whole table is in each checkpoint and in each node's memory. */
+    static final int MAX_TOKENS = 100_000;
+
+    private static final int CHANGES_PER_PAGE = 5_000;
+
+    private final ControlContext control;
+    private final LongSupplier nowMs;
+    private final List<Token> changes = new ArrayList<>();
+    private final NavigableMap<String, Token> byName = new TreeMap<>();
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+    sealed interface Entry {}
+
+    record Created(Token token) implements Entry {}
+
+    record Revoked(String name, Token.Act act) implements Entry {}
+
+    private record Saved(List<Token> changes) {}
+
+    public TokenTable(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs) {
+        this.control = control;
+        this.nowMs = nowMs;
+        if (saved != null) {
+            Wire.decode(saved, Saved.class).changes().forEach(this::put);
+        }
+    }
+
+    @Override
+    public Object apply(byte[] entry) {
+        return switch (Wire.decode(entry, Entry.class)) {
+            case Created(Token token) -> create(token);
+            case Revoked(String name, Token.Act act) -> revoke(name, act);
+        };
+    }
+
+    @Override
+    public byte[] state() {
+        return Wire.encode(new Saved(changes));
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> handle(Request<?> request) {
+        return switch (request) {
+            case Create create ->
+                log(
+                        create.by(),
+                        act -> new Created(new Token(
+                                create.name(), create.role(), create.advertiserId(), create.sha256(), act, null)));
+            case Revoke revoke -> log(revoke.by(), act -> new Revoked(revoke.name(), act));
+            case ListTokens list -> control.read(() -> list(list));
+            case ReadChanges read ->
+                read.linearizable()
+                        ? control.read(() -> changesAfter(read.afterVersion()))
+                        : CompletableFuture.completedFuture(changesAfter(read.afterVersion()));
+            default -> null;
+        };
+    }
+
+    private CompletableFuture<Object> log(String by, Function<Token.Act, Entry> entry) {
+        return control.read(() -> entry.apply(new Token.Act(nowMs.getAsLong(), by)))
+                .thenCompose(control::propose)
+                .thenApply(result -> {
+                    if (result instanceof Refusal refusal) {
+                        throw refusal;
+                    }
+                    return result;
+                });
+    }
+
+    private Object create(Token token) {
+        Token known = byName.get(token.name());
+        if (known != null) {
+            return known.sha256().equals(token.sha256())
+                    ? known
+                    : new Refusal(Refusal.Code.CONFLICT, "there is or was a token named " + token.name());
+        }
+        return byName.size() < MAX_TOKENS
+                ? put(token)
+                : new Refusal(Refusal.Code.CONFLICT, "a cluster holds at most " + MAX_TOKENS + " tokens");
+    }
+
+    private Object revoke(String name, Token.Act act) {
+        Token known = byName.get(name);
+        if (known == null) {
+            return new Refusal(Refusal.Code.NOT_FOUND, "no token has that name");
+        }
+        return known.revoked() == null ? put(known.revokedBy(act)) : known;
+    }
+
+    private Token put(Token token) {
+        changes.add(token);
+        byName.put(token.name(), token);
+        return token;
+    }
+
+    private Tokens list(ListTokens request) {
+        List<Token> page = byName.tailMap(request.afterName(), false).values().stream()
+                .limit(request.limit())
+                .toList();
+        return new Tokens(
+                page, !page.isEmpty() && byName.higherKey(page.getLast().name()) != null);
+    }
+
+    /** A replica that is behind the asker has nothing for it. */
+    private Changes changesAfter(long version) {
+        int from = Math.clamp(version, 0, changes.size());
+        int to = Math.min(changes.size(), from + CHANGES_PER_PAGE);
+        return new Changes(List.copyOf(changes.subList(from, to)), Math.max(version, to), to < changes.size());
+    }
+}

@@ -1,0 +1,241 @@
+package clickledger.server.ingest;
+
+import static clickledger.server.api.FakeCluster.NOW_MS;
+import static clickledger.server.api.TestClient.click;
+import static clickledger.server.api.TestClient.gzip;
+import static clickledger.server.api.TestClient.parse;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.io.Wire;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
+import clickledger.server.api.FakeCluster;
+import clickledger.server.api.TestClient;
+import clickledger.server.api.TestClient.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GatewayTest {
+    private static final String TYPE = "Content-Type";
+    private static final String NDJSON = "application/x-ndjson";
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final TestClient client = cluster.client();
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    private static Stream<String> idsOn(int shard, String prefix) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> prefix + i)
+                .filter(id -> FakeCluster.SPEC.clickShardOf(id).index() == shard);
+    }
+
+    private static String array(Stream<String> ids) {
+        return ids.map(TestClient::click).collect(Collectors.joining(",", "[", "]"));
+    }
+
+    private static String clicks(int count) {
+        return array(IntStream.range(0, count).mapToObj(i -> "c" + i));
+    }
+
+    @Test
+    void takesEveryForm() {
+        List<Answer> answers = List.of(
+                client.post("/v1/clicks", click("object")),
+                client.post("/v1/clicks", "\uFEFF [" + click("array") + "]\r\n"),
+                client.post("/v1/clicks", click("untyped").getBytes(UTF_8)),
+                client.post(
+                        "/v1/clicks", click("lines").getBytes(UTF_8), TYPE, "Application/X-NDJSON; charset=\"UTF-8\""),
+                client.post(
+                        "/v1/clicks", gzip(click("gzip").getBytes(UTF_8)), TYPE, NDJSON, "Content-Encoding", "gzip"),
+                client.post(
+                        "/v1/clicks",
+                        click("latin").replace("}", ",\"source\":\"é\"}").getBytes(ISO_8859_1),
+                        TYPE,
+                        "application/json;charset=ISO-8859-1"));
+
+        assertThat(answers).allSatisfy(answer -> {
+            assertThat(answer.status()).isEqualTo(200);
+            assertThat(answer.text())
+                    .isEqualTo("{\"accepted\":1,\"duplicate\":0,\"rejected\":0,\"retry\":0,\"results\":[]}");
+        });
+        assertThat(cluster.attempts).hasSize(6).endsWith(new Attempt("latin", 17, 4211, NOW_MS, 250_000, "é"));
+    }
+
+    @Test
+    void listsEveryItemThatIsNotAcceptedInOrder() {
+        client.post("/v1/clicks", click("c1"));
+        String body = String.join(
+                ",",
+                click("c2"),
+                click("c1"),
+                click("old", NOW_MS - 31 * 3_600_000),
+                click("c3"),
+                "{}",
+                click("c3"),
+                click("early", NOW_MS + 300_001));
+
+        Answer answer = client.post("/v1/clicks", "[" + body + "]");
+
+        assertThat(answer.status()).isEqualTo(422);
+        assertThat(answer.json()).isEqualTo(parse("""
+                {"accepted": 2, "duplicate": 2, "rejected": 3, "retry": 0, "results": [
+                 {"index": 1, "status": "duplicate"},
+                 {"index": 2, "status": "rejected", "code": "too_old", "detail": "event_time is 31 h old; the limit is 24 h"},
+                 {"index": 4, "status": "rejected", "code": "invalid", "detail": "click_id is missing"},
+                 {"index": 5, "status": "duplicate"},
+                 {"index": 6, "status": "rejected", "code": "in_future", "detail":
+                  "event_time is 5 min 1 ms ahead of the cluster time, 2027-01-05T12:00:00Z; the limit is 5 min"}]}"""));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OVERLOADED, 429, overloaded", "UNAVAILABLE, 503, unavailable", "UNKNOWN, 503, unknown"})
+    void aFailingShardCostsOnlyItsOwnItems(Refusal.Code failure, int status, String code) {
+        cluster.on(
+                StoreAttempts.class,
+                (shard, rows) -> shard.index() == 1
+                        ? CompletableFuture.failedFuture(new Refusal(failure, "why"))
+                        : cluster.store(shard, rows));
+        String items =
+                array(Stream.of(0, 1, 2).flatMap(shard -> idsOn(shard, "c").limit(1)));
+
+        Answer answer = client.post("/v1/clicks", items.replace("]", ",{}]"));
+
+        assertThat(answer.status()).isEqualTo(status);
+        assertThat(answer.header("Retry-After")).isEqualTo("1");
+        assertThat(answer.json().get("accepted").asInt()).isEqualTo(2);
+        assertThat(answer.json().at("/results/0"))
+                .isEqualTo(parse("{\"index\":1,\"status\":\"retry\",\"code\":\"" + code + "\",\"detail\":\"why\"}"));
+    }
+
+    @Test
+    void theLimitsAreExactAndABodyOverThemStoresNothing() {
+        String padded = click("big") + " ".repeat((16 << 20) - click("big").length());
+        byte[] bomb = gzip((padded + " ").getBytes(UTF_8));
+
+        assertThat(client.post("/v1/clicks", clicks(10_001)).status()).isEqualTo(413);
+        assertThat(client.post("/v1/clicks", padded + " ").status()).isEqualTo(413);
+        assertThat(client.post("/v1/clicks", bomb, "Content-Encoding", "gzip").status())
+                .isEqualTo(413);
+        assertThat(cluster.attempts).isEmpty();
+
+        assertThat(client.post("/v1/clicks", clicks(10_000))
+                        .json()
+                        .get("accepted")
+                        .asInt())
+                .isEqualTo(10_000);
+        assertThat(client.post("/v1/clicks", padded).status()).isEqualTo(200);
+        assertThat(client.post("/v1/clicks", gzip(padded.getBytes(UTF_8)), "Content-Encoding", "gzip")
+                        .status())
+                .isEqualTo(200);
+        assertThat(client.post("/v1/clicks", "[]").status()).isEqualTo(200);
+    }
+
+    @Test
+    void refusesWhatItCannotRead() {
+        byte[] body = click("a").getBytes(UTF_8);
+        byte[] badChecksum = gzip(body);
+        badChecksum[badChecksum.length - 6] ^= 1;
+
+        assertThat(client.post("/v1/clicks", body, TYPE, "text/csv").status()).isEqualTo(415);
+        assertThat(client.post("/v1/clicks", body, "Content-Encoding", "br").status())
+                .isEqualTo(415);
+        assertThat(client.post("/v1/clicks", body, "Content-Encoding", "gzip").detail())
+                .contains("not valid gzip");
+        Answer damaged = client.post("/v1/clicks", badChecksum, "Content-Encoding", "gzip");
+        assertThat(damaged.status()).isEqualTo(400);
+        assertThat(damaged.header(TYPE)).isEqualTo("application/problem+json");
+        assertThat(cluster.attempts).isEmpty();
+    }
+
+    @Test
+    void concurrentRequestsEachGetTheirOwnResults() {
+        List<CompletableFuture<Answer>> answers = IntStream.range(0, 200)
+                .mapToObj(request ->
+                        array(IntStream.range(0, 30).mapToObj(i -> request + "-" + (i == 1 + request % 29 ? 0 : i))))
+                .map(body -> client.send("POST", "/v1/clicks", body.getBytes(UTF_8)))
+                .toList();
+
+        for (int request = 0; request < answers.size(); request++) {
+            assertThat(answers.get(request).join().json().get("results"))
+                    .isEqualTo(parse("[{\"index\":" + (1 + request % 29) + ",\"status\":\"duplicate\"}]"));
+        }
+        assertThat(cluster.attempts).hasSize(6_000);
+    }
+
+    @Test
+    void aShardThatStopsAnsweringHoldsABoundedNumberOfClicksAndLetsTheOthersWork() {
+        CompletableFuture<Void> recovered = new CompletableFuture<>();
+        cluster.on(
+                StoreAttempts.class,
+                (shard, rows) -> shard.index() == 0
+                        ? recovered.thenApply(_ -> cluster.store(shard, rows))
+                        : cluster.store(shard, rows));
+        byte[] body = array(idsOn(0, "held").limit(10_000)).getBytes(UTF_8);
+        List<CompletableFuture<Answer>> held = new ArrayList<>();
+        while (held.size() < 14) {
+            held.add(client.send("POST", "/v1/clicks", body));
+            await().until(() -> cluster.asked(StoreAttempts.class).size() == held.size());
+        }
+
+        String mixed = array(Stream.of(0, 1).flatMap(shard -> idsOn(shard, "c").limit(1)));
+        Answer answer = await().until(() -> client.post("/v1/clicks", mixed), it -> it.status() == 503);
+        assertThat(answer.json().get("accepted").asInt()).isEqualTo(1);
+        assertThat(answer.json().at("/results/0/code").asString()).isEqualTo("unavailable");
+
+        recovered.complete(null);
+        assertThat(held).allSatisfy(it -> assertThat(it.join().status()).isEqualTo(200));
+        assertThat(client.post("/v1/clicks", mixed).status()).isEqualTo(200);
+    }
+
+    @Test
+    void verdictsCarryTheirAuthorAndMayBePending() {
+        client.post("/v1/clicks", click("c1"));
+
+        Answer answer = client.post("/v1/verdicts", """
+                [{"verdict_id": "v1", "click_id": "c1", "action": "void", "reason": "farm", "event_time": "2027-01-05T12:00:00Z"},
+                 {"verdict_id": "v2", "click_id": "c2", "action": "retract", "author": "someone else"},
+                 {"verdict_id": "v3", "click_id": "c1", "action": "VOID"},
+                 {"verdict_id": "", "click_id": "c1", "action": "void"}]""");
+
+        assertThat(answer.status()).isEqualTo(422);
+        assertThat(answer.json()).isEqualTo(parse("""
+                {"accepted": 1, "duplicate": 0, "pending": 1, "rejected": 2, "retry": 0, "results": [
+                 {"index": 1, "status": "pending"},
+                 {"index": 2, "status": "rejected", "code": "invalid", "detail": "action must be one of void, retract, not 'VOID'"},
+                 {"index": 3, "status": "rejected", "code": "invalid", "detail": "verdict_id is empty"}]}"""));
+        assertThat(cluster.verdicts)
+                .containsExactlyInAnyOrder(
+                        new Verdict("v1", "c1", Verdict.Action.VOID, "farm", NOW_MS, "admin"),
+                        new Verdict("v2", "c2", Verdict.Action.RETRACT, null, null, "admin"));
+    }
+
+    @Test
+    void longVerdictsAreSplitIntoMessagesThatAShardTakes() {
+        String verdict = "{\"verdict_id\":\"v\",\"click_id\":\"c\",\"action\":\"void\",\"reason\":\""
+                + "r".repeat(1_024) + "\"}\n";
+
+        Answer answer = client.post("/v1/verdicts", verdict.repeat(10_000).getBytes(UTF_8), TYPE, NDJSON);
+
+        assertThat(answer.json().get("pending").asInt()).isEqualTo(10_000);
+        assertThat(cluster.asked(StoreVerdicts.class))
+                .allSatisfy(message -> assertThat(Wire.encode(message).length).isLessThan(StoreAttempts.MAX_BYTES));
+    }
+}

@@ -1,0 +1,37 @@
+package clickledger.server.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What the parser made of a body of clicks, by position. */
+record Parsed(Map<Integer, Attempt> attempts, Map<Integer, String> faults, int items) {
+    static Parsed of(String body, BodyFormat format) {
+        return of(body.getBytes(UTF_8), format);
+    }
+
+    static Parsed of(byte[] body, BodyFormat format) {
+        Batch<ClickPart> batch = new Batch<>(new ClickReader(), 3, body.length);
+        BatchParser.parse(body, format, batch);
+        Parsed parsed = new Parsed(new TreeMap<>(), new TreeMap<>(), batch.items());
+        for (Batch.Routed<ClickPart> routed : batch.parts()) {
+            AttemptRows rows =
+                    new AttemptRows(ClickPart.join(List.of(routed.part())).rows());
+            for (int item = 0; rows.next(); item++) {
+                parsed.attempts.put(routed.part().indexOf(item), rows.toAttempt());
+            }
+        }
+        batch.invalid().forEach(result -> parsed.faults.put(result.index(), result.detail()));
+        return parsed;
+    }
+
+    Map<Integer, String> ids() {
+        Map<Integer, String> ids = new TreeMap<>();
+        attempts.forEach((index, attempt) -> ids.put(index, attempt.clickId()));
+        return ids;
+    }
+}
