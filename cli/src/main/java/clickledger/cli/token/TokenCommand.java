@@ -1,0 +1,97 @@
+package clickledger.cli.token;
+
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.Output;
+import clickledger.client.ClickLedgerClient;
+import clickledger.core.tokens.Role;
+import clickledger.server.auth.TokenRoutes;
+import clickledger.server.http.Values;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code clickledger token}. It needs an operator's token itself. */
+@Command(name = "token", description = "Create, list and revoke tokens.")
+public final class TokenCommand {
+    private static final String ROW = "%-24s %-11s %-20s %-25s %s";
+
+    @Command(name = "create", description = "Create a token, and print its secret, which is shown only this once.")
+    void create(
+            @Parameters(paramLabel = "NAME", description = "Names the token in verdicts and logs; never used twice.")
+                    String name,
+            @Option(
+                            names = "--role",
+                            required = true,
+                            paramLabel = "ROLE",
+                            description = "ingest, advertiser, fraud, finance or operator.")
+                    Role role,
+            @Option(names = "--advertiser", paramLabel = "ID", description = "For the role advertiser: whose data.")
+                    @Nullable
+                    String advertiser,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        Map<String, String> request = new HashMap<>(Map.of("name", name, "role", Values.nameOf(role)));
+        if (advertiser != null) {
+            request.put("advertiser_id", advertiser);
+        }
+        try (ClickLedgerClient client = cluster.client().open()) {
+            JsonNode created = client.post("/v1/tokens", request);
+            output.report(created, _ -> output.line("%s", created.get("token").stringValue()));
+            warnOfUnreached(created, output);
+        }
+    }
+
+    @Command(name = "list", description = "List the tokens, revoked ones too.")
+    void list(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
+        try (ClickLedgerClient client = cluster.client().open()) {
+            List<JsonNode> tokens = client.list("/v1/tokens", "tokens").toList();
+            output.report(Map.of("tokens", tokens), _ -> {
+                output.line(ROW, "name", "role", "advertiser", "created", "revoked");
+                for (JsonNode token : tokens) {
+                    output.line(
+                            ROW,
+                            token.get("name").stringValue(),
+                            token.get("role").stringValue(),
+                            orDash(token.get("advertiser_id")),
+                            token.get("created_at").stringValue(),
+                            orDash(token.get("revoked_at")));
+                }
+            });
+        }
+    }
+
+    @Command(name = "revoke", description = "Revoke a token for good.")
+    void revoke(
+            @Parameters(paramLabel = "NAME", description = "The token's name, not its secret.") String name,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        // Checked here too, so that a secret given by mistake never gets into a URL.
+        String path = "/v1/tokens/" + TokenRoutes.checkedName(name);
+        try (ClickLedgerClient client = cluster.client().open()) {
+            JsonNode revoked = client.delete(path);
+            output.report(revoked, _ -> output.line("revoked %s", name));
+            warnOfUnreached(revoked, output);
+        }
+    }
+
+    private static void warnOfUnreached(JsonNode change, Output output) {
+        JsonNode nodes = change.get("unreached_nodes");
+        if (!nodes.isEmpty()) {
+            output.progress("nodes %s did not answer; they will learn of this once they reach the others", nodes);
+        }
+    }
+
+    private static String orDash(JsonNode text) {
+        return text.isNull() ? "-" : text.stringValue();
+    }
+}
