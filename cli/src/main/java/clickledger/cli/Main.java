@@ -6,6 +6,7 @@ import clickledger.cli.load.LoadCommand;
 import clickledger.cli.local.LocalCommand;
 import clickledger.cli.node.InitCommand;
 import clickledger.cli.node.NodeCommand;
+import clickledger.cli.token.TokenCommand;
 import clickledger.core.replica.Refusal;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             LocalCommand.class,
             InitCommand.class,
+            TokenCommand.class,
             LoadCommand.class,
             BenchCommand.class,
             NodeCommand.class,

@@ -141,6 +141,10 @@ public final class ClickLedgerClient implements AutoCloseable {
         return parse(request("POST", path, body));
     }
 
+    public JsonNode delete(String path) {
+        return parse(request("DELETE", path, null));
+    }
+
     /** Any request, with an optional body to encode as JSON. Returns the answer whatever its status and type. */
     public Response request(String method, String path, @Nullable Object body) {
         return join(call(method, path, body));

@@ -1,6 +1,5 @@
 package clickledger.cli.token;
 
-
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;

@@ -147,7 +147,8 @@ public final class TokenRoutes {
         return CompletableFuture.allOf(told).thenApply(_ -> List.copyOf(unreached));
     }
 
-    private static String checkedName(String name) {
+    /** The name of a token that can be created or revoked. */
+    public static String checkedName(String name) {
         if (Secrets.couldBeOne(name)) {
             throw Problem.invalid("name looks like a token's secret; give its name, which GET /v1/whoami shows");
         }

@@ -75,7 +75,8 @@ class ParserFuzzTest {
             Random random = new Random(seed);
             Batch<VerdictPart> batch = new Batch<>(new VerdictReader("test"), 3, 0);
             try {
-                BatchParser.parse(Mutator.damage(sound, random), seed % 2 == 0 ? BodyFormat.JSON : BodyFormat.NDJSON, batch);
+                BatchParser.parse(
+                        Mutator.damage(sound, random), seed % 2 == 0 ? BodyFormat.JSON : BodyFormat.NDJSON, batch);
                 int kept = batch.parts().stream()
                         .mapToInt(routed -> routed.part().items())
                         .sum();
