@@ -3,6 +3,8 @@ package clickledger.cli;
 import clickledger.cli.load.BenchCommand;
 import clickledger.cli.load.DemoCommand;
 import clickledger.cli.load.LoadCommand;
+import clickledger.cli.audit.ExportCommand;
+import clickledger.cli.audit.VerifyCommand;
 import clickledger.cli.local.LocalCommand;
 import clickledger.cli.node.InitCommand;
 import clickledger.cli.node.NodeCommand;
@@ -26,6 +28,8 @@ import picocli.CommandLine.ScopeType;
             LocalCommand.class,
             InitCommand.class,
             TokenCommand.class,
+            ExportCommand.class,
+            VerifyCommand.class,
             LoadCommand.class,
             BenchCommand.class,
             NodeCommand.class,

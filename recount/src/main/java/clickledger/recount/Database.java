@@ -69,10 +69,15 @@ public final class Database implements AutoCloseable {
         return "'" + text.toString().replace("'", "''") + "'";
     }
 
+    /** A file pattern that matches this file alone. */
+    public static String pattern(Path file) {
+        return literal(file.toString().replaceAll("[*?\\[]", "[$0]"));
+    }
+
     /** A table of the rows of at least one file, wherever they lie and whatever their folders are called. */
     public static String parquet(Collection<Path> files) {
         return files.stream()
-                .map(file -> literal(file.toString().replaceAll("[*?\\[]", "[$0]")))
+                .map(Database::pattern)
                 .collect(joining(", ", "read_parquet([", "], hive_partitioning = false)"));
     }
 

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -37,12 +36,6 @@ final class ProvenArchive {
                     Math.max(lastStampMs, other.lastStampMs));
         }
     }
-
-    private static final Map<Kind, String> NO_ROWS = Map.of(Kind.ATTEMPTS, """
-            (SELECT 0::BIGINT AS position, 0::BIGINT AS stamp_ms, '' AS click_id, 0::BIGINT AS advertiser_id,
-                0::BIGINT AS ad_id, 0::BIGINT AS event_time_ms, 0::BIGINT AS cost_micros LIMIT 0)""", Kind.VERDICTS, """
-            (SELECT 0::BIGINT AS position, 0::BIGINT AS stamp_ms, '' AS click_id, '' AS verdict_id, '' AS action,
-                0::BIGINT AS event_time_ms LIMIT 0)""");
 
     private final Function<String, Path> locate;
     private final SortedMap<String, String> hashesRead = new TreeMap<>();
@@ -79,7 +72,7 @@ final class ProvenArchive {
                 paths.add(path);
             }
         }
-        return paths.isEmpty() ? Objects.requireNonNull(NO_ROWS.get(kind)) : Database.parquet(paths);
+        return paths.isEmpty() ? kind.noRows() : Database.parquet(paths);
     }
 
     /**
@@ -91,9 +84,8 @@ final class ProvenArchive {
         Segment previous = null;
         for (Segment segment : segments) {
             if (segment.overlaps(firstMs, lastMs) && provenWhole.add(segment.number())) {
-                boolean adjacent = previous != null
-                        && (previous.number() + 1 == segment.number() || previous.lastStampMs() >= firstMs);
-                if (segment.number() == 0 || adjacent) {
+                // An export may hold only one of the two files of a segment before the range.
+                if (segment.number() == 0 || (previous != null && previous.lastStampMs() >= firstMs)) {
                     proveFollows(previous == null ? new Segment(0, 0, 0, 0, 0, null, null) : previous, segment);
                 }
                 unproven.add(segment);

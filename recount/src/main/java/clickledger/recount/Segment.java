@@ -1,6 +1,7 @@
 package clickledger.recount;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,24 @@ public record Segment(
 
     /** The two kinds of file. */
     public enum Kind {
-        ATTEMPTS,
-        VERDICTS
+        ATTEMPTS("0::BIGINT AS advertiser_id, 0::BIGINT AS ad_id, 0::BIGINT AS cost_micros, '' AS source"),
+        VERDICTS("'' AS verdict_id, '' AS action, '' AS reason, '' AS author");
+
+        private final String ownColumns;
+
+        Kind(String ownColumns) {
+            this.ownColumns = ownColumns;
+        }
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+
+        /** SQL for an empty table with the columns of such a file. */
+        public String noRows() {
+            return "(SELECT 0::BIGINT AS position, 0::BIGINT AS stamp_ms, '' AS click_id, 0::BIGINT AS event_time_ms, "
+                    + ownColumns + " LIMIT 0)";
+        }
     }
 
     public @Nullable File file(Kind kind) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.SortedMap;
 
 /** SHA-256 in lower-case hex. */
 public final class Sha256 {
@@ -19,7 +20,18 @@ public final class Sha256 {
     private Sha256() {}
 
     public static String of(String text) {
-        return HexFormat.of().formatHex(digest().digest(text.getBytes(UTF_8)));
+        return of(text.getBytes(UTF_8));
+    }
+
+    public static String of(byte[] bytes) {
+        return HexFormat.of().formatHex(digest().digest(bytes));
+    }
+
+    /** A list of files and their hashes, as {@code sha256sum} prints it. */
+    public static String list(SortedMap<String, String> hashesByName) {
+        StringBuilder text = new StringBuilder();
+        hashesByName.forEach((name, hash) -> text.append(hash).append("  ").append(name).append('\n'));
+        return text.toString();
     }
 
     public static String of(Path file) {

@@ -115,9 +115,8 @@ final class SliceRecount {
             return false;
         }
         long before = historyRows();
-        String name = kind == Kind.ATTEMPTS ? "attempts" : "verdicts";
-        database.set(name, archive.table(kind, unread));
-        database.execute(Database.script("load-" + name));
+        database.set(kind.label(), archive.table(kind, unread));
+        database.execute(Database.script("load-" + kind.label()));
         return historyRows() > before;
     }
 

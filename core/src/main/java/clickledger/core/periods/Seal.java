@@ -38,7 +38,11 @@ public record Seal(
             long cutPosition, int files, String filesHash, List<Segments> attempts, List<Segments> verdicts) {}
 
     /** A range of segment numbers, both ends included. */
-    public record Segments(long first, long last) {}
+    public record Segments(long first, long last) {
+        public boolean holds(long segment) {
+            return segment >= first && segment <= last;
+        }
+    }
 
     /**
      * What one ledger shard fixed when it closed the period.

@@ -71,6 +71,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new StoryRoutes(node).routes());
         routes.addAll(new PeriodRoutes(node).routes());
         routes.addAll(new InvoiceRoutes(node, seals).routes());
+        routes.addAll(new AuditRoutes(node, seals).routes());
         routes.addAll(new ClusterRoutes(node, seals, tokens).routes());
         routes.addAll(new TokenRoutes(node, tokens).routes());
         routes.addAll(moreRoutes);

@@ -84,6 +84,7 @@ public final class RecountService implements AutoCloseable {
         transport.serve(Recount.class, (_, request) -> service.recount(request));
         transport.serve(RecountAds.class, (_, request) -> service.ads(request));
         transport.serve(RecountWindows.class, (_, request) -> service.windows(request));
+        ArchiveFiles.serve(transport, archives);
         return service;
     }
 

@@ -13,7 +13,6 @@ import clickledger.core.periods.Recounting.Ads;
 import clickledger.core.periods.Recounting.Result;
 import clickledger.core.periods.Recounting.Windows;
 import clickledger.core.periods.Seal;
-import clickledger.recount.Checksums;
 import clickledger.recount.Counts;
 import clickledger.recount.Limits;
 import clickledger.recount.PeriodBorders;
@@ -75,7 +74,7 @@ final class ShardRecount implements AutoCloseable {
                 new Seal.ArchiveCut(
                         segments.isEmpty() ? 0 : segments.getLast().endPosition(),
                         recount.filesRead().size(),
-                        Sha256.of(Checksums.format(recount.filesRead())),
+                        Sha256.of(Sha256.list(recount.filesRead())),
                         segmentsRead(Segment.Kind.ATTEMPTS),
                         segmentsRead(Segment.Kind.VERDICTS)));
     }

@@ -1,0 +1,112 @@
+package clickledger.cli.audit;
+
+import clickledger.client.ApiException;
+import clickledger.client.ClickLedgerClient;
+import clickledger.client.http.Response;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
+import clickledger.recount.Sha256;
+import clickledger.recount.audit.ExportWriter;
+import clickledger.recount.audit.SealedPeriod;
+import clickledger.recount.audit.Table;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/** Fetches a sealed period through the HTTP API, a few shards at a time. */
+final class Exporter {
+    record Exported(LocalDate period, String sealHash, int files) {}
+
+    private static final int PARALLEL_SHARDS = 6;
+    private static final int MAX_COPIES = 7;
+
+    private final ClickLedgerClient client;
+    private final LocalDate period;
+    private final String periodPath;
+    private final Consumer<ShardId> onExported;
+
+    Exporter(ClickLedgerClient client, LocalDate period, Consumer<ShardId> onExported) {
+        this.client = client;
+        this.period = period;
+        this.periodPath = "/v1/periods/" + period;
+        this.onExported = onExported;
+    }
+
+    Exported exportTo(Path folder) throws IOException, InterruptedException {
+        Response document = client.request("GET", periodPath + "/seal", null);
+        if (document.status() != 200) {
+            throw ApiException.of(document);
+        }
+        SealedPeriod seal = SealedPeriod.parse(document.body());
+        try (ExportWriter writer = new ExportWriter(folder)) {
+            writer.addSeal(document.body());
+            List<Callable<ShardId>> parts = new ArrayList<>();
+            for (int i = 0; i < seal.ledgerShards().size(); i++) {
+                ShardId shard = ShardId.ledger(i);
+                parts.add(() -> exportLedger(shard, writer));
+            }
+            for (int i = 0; i < seal.clickShards().size(); i++) {
+                ShardId shard = ShardId.click(i);
+                parts.add(() -> exportArchive(shard, writer));
+            }
+            runAll(parts);
+            return new Exported(period, Sha256.of(document.body()), writer.finish());
+        }
+    }
+
+    private void runAll(List<Callable<ShardId>> parts) throws IOException, InterruptedException {
+        try (ExecutorService threads = Executors.newFixedThreadPool(PARALLEL_SHARDS)) {
+            ExecutorCompletionService<ShardId> running = new ExecutorCompletionService<>(threads);
+            parts.forEach(running::submit);
+            try {
+                for (int left = parts.size(); left > 0; left--) {
+                    onExported.accept(running.take().get());
+                }
+            } catch (ExecutionException failure) {
+                threads.shutdownNow();
+                throw new IOException(Refusal.unwrap(failure).getMessage(), failure);
+            }
+        }
+    }
+
+    private ShardId exportLedger(ShardId shard, ExportWriter writer) throws IOException {
+        for (Table table : Table.values()) {
+            Iterator<List<String>> rows = client.list(
+                            periodPath + "/ledger/" + shard + "/" + table.label() + "?limit=10000", "rows")
+                    .map(row -> row.valueStream().map(JsonNode::stringValue).toList())
+                    .iterator();
+            writer.addTable(shard.index(), table, rows);
+        }
+        return shard;
+    }
+
+    private ShardId exportArchive(ShardId shard, ExportWriter writer) throws IOException {
+        for (JsonNode file : client.list(periodPath + "/archive/" + shard, "files").toList()) {
+            String name = file.required("name").stringValue();
+            writer.addArchiveFile(
+                    shard.index(), name, download(shard, name, file.required("sha256").stringValue()));
+        }
+        return shard;
+    }
+
+    /** A replica may lack the file for a while, or hold a damaged copy that it has not repaired yet. */
+    private byte[] download(ShardId shard, String name, String sha256) throws IOException {
+        for (int copy = 0; copy < MAX_COPIES; copy++) {
+            Response answer = client.request("GET", "/v1/archive/" + shard + "/" + name + "?copy=" + copy, null);
+            if (answer.status() == 200 && Sha256.of(answer.body()).equals(sha256)) {
+                return answer.body();
+            }
+        }
+        throw new IOException("no replica sent a sound copy of " + name);
+    }
+}

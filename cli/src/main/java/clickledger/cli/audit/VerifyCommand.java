@@ -1,0 +1,69 @@
+package clickledger.cli.audit;
+
+import clickledger.cli.api.Output;
+import clickledger.recount.BrokenArchiveException;
+import clickledger.recount.Limits;
+import clickledger.recount.audit.Verifier;
+import clickledger.recount.audit.Verifier.Verified;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "verify", description = "Recount exported periods and check them, with no cluster.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class VerifyCommand implements Callable<Integer> {
+    private record Report(List<Verified> periods) {}
+
+    private static final long SPILL_BYTES = 1L << 40;
+    private static final long BYTES_A_THREAD = 256L << 20;
+
+    @Mixin
+    private Output output;
+
+    @Parameters(arity = "1..*", paramLabel = "DIR", description = "Exports of periods that follow each other, oldest first.")
+    private List<Path> folders;
+
+    @Option(
+            names = "--seal-hash",
+            paramLabel = "HASH",
+            description = "The hash that the last period's seal must have, from a source that you trust.")
+    private @Nullable String sealHash;
+
+    @Option(names = "--memory-mib", paramLabel = "N", description = "Memory for the recount (default: ${DEFAULT-VALUE}).")
+    private int memoryMib = 2048;
+
+    @Option(names = "--scratch", paramLabel = "DIR", description = "Where working files go (default: ${DEFAULT-VALUE}).")
+    private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Override
+    public Integer call() throws IOException {
+        long memoryBytes = Math.max(BYTES_A_THREAD, (long) memoryMib << 20);
+        int threads = Math.clamp(memoryBytes / BYTES_A_THREAD, 1, Runtime.getRuntime().availableProcessors());
+        List<Verified> periods = new Verifier(new Limits(threads, memoryBytes, SPILL_BYTES), scratch).verify(folders);
+        String found = periods.getLast().sealHash();
+        if (sealHash != null && !sealHash.equalsIgnoreCase(found)) {
+            throw new BrokenArchiveException("seal.json", "has the hash " + found + ", not " + sealHash);
+        }
+        output.report(new Report(periods), _ -> periods.forEach(this::print));
+        return 0;
+    }
+
+    private void print(Verified period) {
+        output.line(
+                "%s verified: %,d files, %,d attempts, %,d clicks, %,d micros, %,d invoices, %,d adjustments; seal %s",
+                period.period(),
+                period.files(),
+                period.attempts(),
+                period.clicks(),
+                period.costMicros(),
+                period.invoices(),
+                period.adjustments(),
+                period.sealHash());
+    }
+}

@@ -1,0 +1,115 @@
+package clickledger.recount.audit;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import clickledger.recount.BrokenArchiveException;
+import clickledger.recount.Database;
+import clickledger.recount.Sha256;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** An exported period whose files are exactly those of its list of checksums. */
+final class Export {
+    static final String SEAL = "seal.json";
+    static final String CHECKSUMS = "SHA256SUMS";
+    static final Pattern NAME = Pattern.compile("(?:[\\w-]+/)?[\\w-]+\\.\\w+");
+
+    private static final Pattern CHECKSUM = Pattern.compile("([0-9a-f]{64})  (" + NAME.pattern() + ")");
+
+    private final Path folder;
+    private final SortedMap<String, String> hashes = new TreeMap<>();
+    private final SealedPeriod seal;
+
+    Export(Path folder) throws IOException {
+        this.folder = folder;
+        readChecksums();
+        hashes.entrySet().parallelStream().forEach(file -> check(file.getKey(), file.getValue()));
+        try (Stream<Path> paths = Files.walk(folder.toRealPath())) {
+            Path root = folder.toRealPath();
+            for (String name : paths.map(path -> root.relativize(path).toString()).toList()) {
+                if ((name.endsWith(".parquet") || name.equals(SEAL)) && !hashes.containsKey(name)) {
+                    throw new BrokenArchiveException(name, "is not listed in " + CHECKSUMS);
+                }
+            }
+        }
+        if (!hashes.containsKey(SEAL)) {
+            throw new BrokenArchiveException(SEAL, "is missing");
+        }
+        seal = SealedPeriod.parse(Files.readAllBytes(folder.resolve(SEAL)));
+    }
+
+    static String clickFolder(int shard) {
+        return "click-" + shard + "/";
+    }
+
+    static String tablePrefix(int shard, Table table) {
+        return "ledger-" + shard + "/" + table.label() + "-";
+    }
+
+    /** Names a table's files in a message. */
+    static BrokenArchiveException wrong(int shard, Table table, String problem) {
+        return new BrokenArchiveException(tablePrefix(shard, table) + "*.parquet", problem);
+    }
+
+    SealedPeriod seal() {
+        return seal;
+    }
+
+    String sealHash() {
+        return Objects.requireNonNull(hashes.get(SEAL));
+    }
+
+    int files() {
+        return hashes.size() + 1;
+    }
+
+    Path path(String name) {
+        return folder.resolve(name);
+    }
+
+    /** The hashes of the files whose names start with the prefix, by the rest of their names. */
+    SortedMap<String, String> under(String prefix) {
+        SortedMap<String, String> found = new TreeMap<>();
+        hashes.subMap(prefix, prefix + Character.MAX_VALUE)
+                .forEach((name, hash) -> found.put(name.substring(prefix.length()), hash));
+        return found;
+    }
+
+    /** SQL for the rows of one ledger shard's table. */
+    String table(int shard, Table table) {
+        String prefix = tablePrefix(shard, table);
+        List<Path> parts = under(prefix).keySet().stream().map(rest -> path(prefix + rest)).toList();
+        if (parts.isEmpty()) {
+            throw wrong(shard, table, "is missing");
+        }
+        return Database.parquet(parts);
+    }
+
+    private void readChecksums() throws IOException {
+        if (!Files.isRegularFile(path(CHECKSUMS))) {
+            throw new BrokenArchiveException(CHECKSUMS, "is missing from " + folder);
+        }
+        String text = Files.readString(path(CHECKSUMS), ISO_8859_1);
+        text.lines().map(CHECKSUM::matcher).filter(Matcher::matches).forEach(line -> hashes.put(line.group(2), line.group(1)));
+        if (!Sha256.list(hashes).equals(text)) {
+            throw new BrokenArchiveException(CHECKSUMS, "is not a sorted list of hashes and names");
+        }
+    }
+
+    private void check(String name, String hash) {
+        if (!Files.isRegularFile(path(name))) {
+            throw new BrokenArchiveException(name, "is missing, though " + CHECKSUMS + " lists it");
+        }
+        if (!Sha256.of(path(name)).equals(hash)) {
+            throw new BrokenArchiveException(name, "doesn't have the hash that " + CHECKSUMS + " lists");
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package clickledger.recount.audit;
+
+import clickledger.recount.BrokenArchiveException;
+import clickledger.recount.Database;
+import clickledger.recount.Segment;
+import clickledger.recount.Sha256;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Rebuilds one click shard's manifest from the exported files themselves, so that nothing but the seal is believed. */
+final class ExportedArchive {
+    private static final Pattern NAME = Pattern.compile("(attempts|verdicts)-.*-(\\d{10})-[0-9a-f]+\\.parquet");
+
+    private ExportedArchive() {}
+
+    static List<Segment> segments(Export export, int shard, Database database) {
+        String folder = Export.clickFolder(shard);
+        SortedMap<String, String> hashes = export.under(folder);
+        SealedPeriod.ClickShard sealed = export.seal().clickShards().get(shard);
+        if (!Sha256.of(Sha256.list(hashes)).equals(sealed.filesSha256())) {
+            throw new BrokenArchiveException(folder, "doesn't hold the " + sealed.files() + " files that the seal names");
+        }
+        if (hashes.isEmpty()) {
+            return List.of();
+        }
+        List<String> names = List.copyOf(hashes.keySet());
+        database.set(
+                "rows",
+                Database.parquet(
+                        names.stream().map(name -> export.path(folder + name)).toList()));
+        SortedMap<Long, Segment> segments = new TreeMap<>();
+        database.query("""
+                SELECT file_index, min(position), max(position) + 1, min(stamp_ms), max(stamp_ms)
+                FROM ${rows} GROUP BY file_index
+                """, row -> {
+            String name = names.get(row.getInt(1));
+            Matcher parts = NAME.matcher(name);
+            if (!parts.matches()) {
+                throw new BrokenArchiveException(folder + name, "is not named like a file of the archive");
+            }
+            Segment.File file = new Segment.File(folder + name, Objects.requireNonNull(hashes.get(name)));
+            boolean attempts = parts.group(1).equals("attempts");
+            Segment half = new Segment(
+                    Long.parseLong(parts.group(2)),
+                    row.getLong(2),
+                    row.getLong(3),
+                    row.getLong(4),
+                    row.getLong(5),
+                    attempts ? file : null,
+                    attempts ? null : file);
+            segments.merge(half.number(), half, ExportedArchive::join);
+        });
+        Segment last = segments.lastEntry().getValue();
+        if (last.lastStampMs() >= export.seal().borders().firstStampMs() && last.endPosition() != sealed.cutPosition()) {
+            throw new BrokenArchiveException(
+                    folder, "ends at position " + last.endPosition() + ", but its cut is at " + sealed.cutPosition());
+        }
+        return List.copyOf(segments.values());
+    }
+
+    private static Segment join(Segment one, Segment other) {
+        return new Segment(
+                one.number(),
+                Math.min(one.firstPosition(), other.firstPosition()),
+                Math.max(one.endPosition(), other.endPosition()),
+                Math.min(one.firstStampMs(), other.firstStampMs()),
+                Math.max(one.lastStampMs(), other.lastStampMs()),
+                one.attempts() == null ? other.attempts() : one.attempts(),
+                one.verdicts() == null ? other.verdicts() : one.verdicts());
+    }
+}

@@ -1,0 +1,87 @@
+package clickledger.recount.audit;
+
+import clickledger.recount.Database;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+
+/** Checks one ledger shard's invoices: that they sum their lines, and their numbers, their rounding and their total. */
+final class InvoiceCheck {
+    private static final int MICRO_DIGITS = 6;
+
+    private final Export export;
+    private final int shard;
+    private final SealedPeriod.LedgerShard sealed;
+    private long invoices;
+    private long clicks;
+    private BigDecimal costMicros = BigDecimal.ZERO;
+
+    InvoiceCheck(Export export, int shard) {
+        this.export = export;
+        this.shard = shard;
+        this.sealed = export.seal().ledgerShards().get(shard);
+    }
+
+    void run(Database database) {
+        database.set("invoices", export.table(shard, Table.INVOICES));
+        database.set("lines", export.table(shard, Table.LINES));
+        database.query("""
+                SELECT advertiser_id, number, i.clicks, i.cost_micros, earlier_cost_micros, amount_due, rounding_micros,
+                    coalesce(i.clicks = l.clicks AND i.voided = l.voided AND i.cost_micros = l.cost_micros, false) AS sums
+                FROM ${invoices} i FULL JOIN (
+                    SELECT advertiser_id, sum(clicks) AS clicks, sum(voided) AS voided, sum(cost_micros) AS cost_micros
+                    FROM ${lines} GROUP BY advertiser_id) l USING (advertiser_id)
+                ORDER BY advertiser_id
+                """, this::check);
+        if (invoices != sealed.invoices()
+                || clicks != sealed.clicks()
+                || !costMicros.toBigInteger().equals(sealed.costMicros())) {
+            throw Export.wrong(shard, Table.INVOICES, "doesn't add up to the totals in the seal");
+        }
+    }
+
+    /** An advertiser who has an invoice in both periods carries the earlier one's total into the later one. */
+    static void checkCarriedOver(Export earlier, Export later, int shard, Database database) {
+        database.set("earlier", earlier.table(shard, Table.INVOICES));
+        database.set("later", later.table(shard, Table.INVOICES));
+        database.query("""
+                SELECT advertiser_id FROM ${earlier} e JOIN ${later} l USING (advertiser_id)
+                WHERE l.earlier_cost_micros <> e.earlier_cost_micros + e.cost_micros LIMIT 1
+                """, row -> {
+            throw Export.wrong(shard, Table.INVOICES, "doesn't carry over the total of advertiser " + row.getLong(1));
+        });
+    }
+
+    private void check(ResultSet invoice) throws SQLException {
+        require(invoice.getBoolean("sums"), invoice, "is not the sum of its lines");
+        require(invoice.getLong("number") == sealed.firstInvoiceNumber() + invoices, invoice, "is numbered out of turn");
+        BigDecimal cost = invoice.getBigDecimal("cost_micros");
+        BigDecimal earlier = invoice.getBigDecimal("earlier_cost_micros");
+        BigDecimal due = minorUnits(earlier.add(cost)).subtract(minorUnits(earlier));
+        BigDecimal rounding =
+                due.movePointRight(MICRO_DIGITS - export.seal().currencyDigits()).subtract(cost);
+        require(
+                due.compareTo(invoice.getBigDecimal("amount_due")) == 0
+                        && rounding.compareTo(invoice.getBigDecimal("rounding_micros")) == 0,
+                invoice,
+                "is rounded wrongly");
+        invoices++;
+        clicks += invoice.getLong("clicks");
+        costMicros = costMicros.add(cost);
+    }
+
+    private BigDecimal minorUnits(BigDecimal micros) {
+        return micros.movePointLeft(MICRO_DIGITS - export.seal().currencyDigits())
+                .setScale(0, RoundingMode.HALF_EVEN);
+    }
+
+    private void require(boolean holds, ResultSet invoice, String problem) throws SQLException {
+        if (!holds) {
+            throw Export.wrong(
+                    shard,
+                    Table.INVOICES,
+                    "is wrong: the invoice of advertiser " + invoice.getLong("advertiser_id") + " " + problem);
+        }
+    }
+}

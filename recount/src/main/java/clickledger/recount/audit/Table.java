@@ -1,0 +1,39 @@
+package clickledger.recount.audit;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** The tables that an export holds for each ledger shard. */
+public enum Table {
+    ENTRIES("publish BIGINT, advertiser_id BIGINT, ad_id BIGINT, window_start_ms BIGINT, reason VARCHAR,"
+            + " clicks_delta BIGINT, voided_delta BIGINT, cost_delta_micros DECIMAL(38,0)"),
+    PUBLISHES("publish BIGINT, watermark_ms BIGINT, recorded_at_ms BIGINT, entries BIGINT, hash VARCHAR"),
+    ADJUSTMENTS("publish BIGINT, round BIGINT, advertiser_id BIGINT, ad_id BIGINT, window_start_ms BIGINT,"
+            + " evidence VARCHAR"),
+    INVOICES("number BIGINT, advertiser_id BIGINT, clicks BIGINT, voided BIGINT, cost_micros DECIMAL(38,0),"
+            + " earlier_cost_micros DECIMAL(38,0), amount_due DECIMAL(38,0), rounding_micros DECIMAL(38,0)"),
+    LINES("advertiser_id BIGINT, ad_id BIGINT, service_period DATE, clicks BIGINT, voided BIGINT,"
+            + " cost_micros DECIMAL(38,0)");
+
+    private final String definition;
+
+    Table(String definition) {
+        this.definition = definition;
+    }
+
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public List<String> columns() {
+        return Arrays.stream(definition.split(", "))
+                .map(column -> column.substring(0, column.indexOf(' ')))
+                .toList();
+    }
+
+    /** The columns as {@code CREATE TABLE} takes them. */
+    String definition() {
+        return definition;
+    }
+}

@@ -1,0 +1,113 @@
+package clickledger.recount.audit;
+
+import clickledger.recount.BrokenArchiveException;
+import clickledger.recount.Database;
+import clickledger.recount.Limits;
+import clickledger.recount.Scratch;
+import clickledger.recount.Segment;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks exported periods with no cluster. It changes nothing in them, and needs no right to. */
+public final class Verifier {
+    /** A period that passed every check. */
+    public record Verified(
+            LocalDate period,
+            String sealHash,
+            int files,
+            long attempts,
+            long clicks,
+            BigInteger costMicros,
+            long invoices,
+            long adjustments) {}
+
+    private final Limits limits;
+    private final Path scratchParent;
+
+    public Verifier(Limits limits, Path scratchParent) {
+        this.limits = limits;
+        this.scratchParent = scratchParent;
+    }
+
+    /**
+     * Checks each export, and that each follows the one before it.
+     *
+     * @throws BrokenArchiveException at the first thing that is wrong
+     */
+    public List<Verified> verify(List<Path> folders) throws IOException {
+        List<Verified> verified = new ArrayList<>();
+        Export previous = null;
+        for (Path folder : folders) {
+            Export export = new Export(folder);
+            try (Scratch scratch = new Scratch(scratchParent)) {
+                verified.add(verify(export, scratch));
+                if (previous != null) {
+                    checkFollows(previous, export, scratch);
+                }
+            }
+            previous = export;
+        }
+        return verified;
+    }
+
+    private Verified verify(Export export, Scratch scratch) {
+        SealedPeriod seal = export.seal();
+        RecountCheck recount = new RecountCheck(export, limits, scratch);
+        for (int shard = 0; shard < seal.clickShards().size(); shard++) {
+            List<Segment> segments;
+            try (Database database = open(scratch)) {
+                segments = ExportedArchive.segments(export, shard, database);
+            }
+            recount.recount(shard, segments);
+        }
+        long first = seal.ledgerShards().getFirst().firstInvoiceNumber();
+        long invoices = 0;
+        try (Database database = open(scratch)) {
+            recount.compare(database);
+            for (int shard = 0; shard < seal.ledgerShards().size(); shard++) {
+                new ChainCheck(export, shard).run(database);
+                new InvoiceCheck(export, shard).run(database);
+                requireNumber(seal.ledgerShards().get(shard), first + invoices);
+                invoices += seal.ledgerShards().get(shard).invoices();
+            }
+        }
+        return new Verified(
+                seal.period(),
+                export.sealHash(),
+                export.files(),
+                seal.recount().attempts(),
+                seal.clicks(),
+                seal.costMicros(),
+                invoices,
+                seal.recount().adjustments());
+    }
+
+    private void checkFollows(Export earlier, Export later, Scratch scratch) {
+        if (!later.seal().previousSealHash().equals(earlier.sealHash())) {
+            throw new BrokenArchiveException(
+                    Export.SEAL,
+                    "of " + later.seal().period() + " doesn't follow the seal of " + earlier.seal().period());
+        }
+        SealedPeriod.LedgerShard last = earlier.seal().ledgerShards().getLast();
+        requireNumber(later.seal().ledgerShards().getFirst(), last.firstInvoiceNumber() + last.invoices());
+        try (Database database = open(scratch)) {
+            for (int shard = 0; shard < later.seal().ledgerShards().size(); shard++) {
+                InvoiceCheck.checkCarriedOver(earlier, later, shard, database);
+            }
+        }
+    }
+
+    private static void requireNumber(SealedPeriod.LedgerShard shard, long expected) {
+        if (shard.firstInvoiceNumber() != expected) {
+            throw new BrokenArchiveException(Export.SEAL, "has a gap in its invoice numbers at " + expected);
+        }
+    }
+
+    private Database open(Scratch scratch) {
+        return new Database(limits, scratch.resolve("spill"));
+    }
+}

@@ -1,0 +1,51 @@
+package clickledger.server.recount;
+
+import clickledger.cluster.net.Transport;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/** Hands out pieces of this node's archive files, for export. The receiver checks the whole file's hash. */
+public final class ArchiveFiles {
+    /** Fails with {@code NOT_FOUND} if the node doesn't hold the file. */
+    public record ReadPiece(ShardId shard, String name, long offset) implements Request<Piece> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    /** Empty at the end of the file. */
+    public record Piece(byte[] bytes) {}
+
+    private static final Pattern NAME = Pattern.compile("[\\w-]+\\.parquet");
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private ArchiveFiles() {}
+
+    static void serve(Transport transport, LocalArchives archives) {
+        transport.serve(
+                ReadPiece.class,
+                (_, request) -> CompletableFuture.supplyAsync(() -> read(archives, request), Thread::startVirtualThread));
+    }
+
+    private static Piece read(LocalArchives archives, ReadPiece request) {
+        if (!NAME.matcher(request.name()).matches()) {
+            throw new Refusal(Refusal.Code.NOT_FOUND, "that is not the name of an archive file");
+        }
+        try (InputStream in = Files.newInputStream(archives.file(request.shard(), request.name()))) {
+            in.skipNBytes(request.offset());
+            return new Piece(in.readNBytes(PIECE_BYTES));
+        } catch (NoSuchFileException _) {
+            throw new Refusal(Refusal.Code.NOT_FOUND, "this replica of " + request.shard() + " has no such file");
+        } catch (IOException e) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "can't read " + request.name() + ": " + e.getMessage());
+        }
+    }
+}
