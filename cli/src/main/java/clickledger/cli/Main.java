@@ -1,10 +1,10 @@
 package clickledger.cli;
 
+import clickledger.cli.audit.ExportCommand;
+import clickledger.cli.audit.VerifyCommand;
 import clickledger.cli.load.BenchCommand;
 import clickledger.cli.load.DemoCommand;
 import clickledger.cli.load.LoadCommand;
-import clickledger.cli.audit.ExportCommand;
-import clickledger.cli.audit.VerifyCommand;
 import clickledger.cli.local.LocalCommand;
 import clickledger.cli.node.InitCommand;
 import clickledger.cli.node.NodeCommand;

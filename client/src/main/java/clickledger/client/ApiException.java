@@ -13,7 +13,8 @@ public final class ApiException extends RuntimeException {
         this.status = status;
     }
 
-    static ApiException of(Response response) {
+    /** The failure that an answer other than 2xx stands for. */
+    public static ApiException of(Response response) {
         return new ApiException(response.status(), explain(response));
     }
 

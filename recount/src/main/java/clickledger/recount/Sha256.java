@@ -30,7 +30,8 @@ public final class Sha256 {
     /** A list of files and their hashes, as {@code sha256sum} prints it. */
     public static String list(SortedMap<String, String> hashesByName) {
         StringBuilder text = new StringBuilder();
-        hashesByName.forEach((name, hash) -> text.append(hash).append("  ").append(name).append('\n'));
+        hashesByName.forEach(
+                (name, hash) -> text.append(hash).append("  ").append(name).append('\n'));
         return text.toString();
     }
 

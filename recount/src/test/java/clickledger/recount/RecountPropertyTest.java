@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.recount.Model.Sums;
 import clickledger.recount.PeriodRecount.Ad;
 import clickledger.recount.PeriodRecount.Window;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +60,7 @@ class RecountPropertyTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void agreesWithTheModel(int seed) {
+    void agreesWithTheModel(int seed) throws IOException {
         random = new Random(seed * 7919L);
         LocalDate period = PERIODS.get(seed % PERIODS.size());
         PeriodBorders borders =
@@ -80,7 +83,36 @@ class RecountPropertyTest {
             recount.advance(manifest, Long.MAX_VALUE);
             assertThat(recount.counts()).isEqualTo(model.counts(period));
             assertBills(recount, model.windows(period), borders);
+            assertThat(totalByTheManual(recount.filesRead().keySet(), borders))
+                    .isEqualTo(model.windows(period).values().stream()
+                            .map(sums -> new Sums(sums.clicks(), 0, sums.costMicros()))
+                            .reduce(new Sums(0, 0, 0), Sums::plus));
         }
+    }
+
+    /** Runs the SQL of docs/audit.md on no more files than an export would hold. */
+    private Sums totalByTheManual(Set<String> filesRead, PeriodBorders borders) throws IOException {
+        Path export = folder.resolve("export");
+        Path shard = Files.createDirectories(export.resolve("click-0"));
+        for (String name : filesRead) {
+            Files.copy(folder.resolve(name), shard.resolve(name));
+        }
+        Files.writeString(
+                export.resolve("seal.json"),
+                "{\"start_ms\": %d, \"end_ms\": %d, \"cut_ms\": %d}"
+                        .formatted(borders.startMs(), borders.endMs(), borders.cutMs()));
+        List<Sums> totals = new ArrayList<>();
+        try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
+            for (Segment.Kind kind : Segment.Kind.values()) {
+                database.execute(
+                        "COPY " + kind.noRows() + " TO " + Database.literal(shard.resolve(kind.label() + ".parquet")));
+            }
+            database.execute("SET file_search_path = " + Database.literal(export));
+            database.query(
+                    Files.readString(Path.of("../docs/audit.md")).replaceAll("(?s).*```sql(.*?)```.*", "$1"),
+                    row -> totals.add(new Sums(row.getLong(1), 0, row.getLong(2))));
+        }
+        return totals.getFirst();
     }
 
     private static void assertBills(PeriodRecount recount, Map<Window, Sums> expected, PeriodBorders borders) {

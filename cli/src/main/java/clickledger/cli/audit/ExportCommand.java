@@ -31,8 +31,10 @@ public final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (ClickLedgerClient client =
-                cluster.client().readTimeout(DOWNLOAD_TIMEOUT).stallTimeout(DOWNLOAD_TIMEOUT).open()) {
+        try (ClickLedgerClient client = cluster.client()
+                .readTimeout(DOWNLOAD_TIMEOUT)
+                .stallTimeout(DOWNLOAD_TIMEOUT)
+                .open()) {
             output.report(
                     new Exporter(client, period, part -> output.progress("exported %s", part)).exportTo(folder),
                     done -> output.line(

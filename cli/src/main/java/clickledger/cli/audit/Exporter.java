@@ -91,10 +91,13 @@ final class Exporter {
     }
 
     private ShardId exportArchive(ShardId shard, ExportWriter writer) throws IOException {
-        for (JsonNode file : client.list(periodPath + "/archive/" + shard, "files").toList()) {
+        for (JsonNode file :
+                client.list(periodPath + "/archive/" + shard, "files").toList()) {
             String name = file.required("name").stringValue();
             writer.addArchiveFile(
-                    shard.index(), name, download(shard, name, file.required("sha256").stringValue()));
+                    shard.index(),
+                    name,
+                    download(shard, name, file.required("sha256").stringValue()));
         }
         return shard;
     }

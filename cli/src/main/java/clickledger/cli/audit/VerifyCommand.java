@@ -26,7 +26,10 @@ public final class VerifyCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    @Parameters(arity = "1..*", paramLabel = "DIR", description = "Exports of periods that follow each other, oldest first.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "DIR",
+            description = "Exports of periods that follow each other, oldest first.")
     private List<Path> folders;
 
     @Option(
@@ -35,16 +38,23 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "The hash that the last period's seal must have, from a source that you trust.")
     private @Nullable String sealHash;
 
-    @Option(names = "--memory-mib", paramLabel = "N", description = "Memory for the recount (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--memory-mib",
+            paramLabel = "N",
+            description = "Memory for the recount (default: ${DEFAULT-VALUE}).")
     private int memoryMib = 2048;
 
-    @Option(names = "--scratch", paramLabel = "DIR", description = "Where working files go (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--scratch",
+            paramLabel = "DIR",
+            description = "Where working files go (default: ${DEFAULT-VALUE}).")
     private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
     @Override
     public Integer call() throws IOException {
         long memoryBytes = Math.max(BYTES_A_THREAD, (long) memoryMib << 20);
-        int threads = Math.clamp(memoryBytes / BYTES_A_THREAD, 1, Runtime.getRuntime().availableProcessors());
+        int threads =
+                Math.clamp(memoryBytes / BYTES_A_THREAD, 1, Runtime.getRuntime().availableProcessors());
         List<Verified> periods = new Verifier(new Limits(threads, memoryBytes, SPILL_BYTES), scratch).verify(folders);
         String found = periods.getLast().sealHash();
         if (sealHash != null && !sealHash.equalsIgnoreCase(found)) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A local cluster that lives as long as one command, Ctrl-C included, unless it is to be kept. */
-final class ScratchCluster implements AutoCloseable {
+public final class ScratchCluster implements AutoCloseable {
     private static final int FIRST_PORT = 7400;
     private static final int PORT_BLOCK = 100;
     private static final int LAST_PORT = 9900;
@@ -109,7 +109,8 @@ final class ScratchCluster implements AutoCloseable {
         }
     }
 
-    private static int freePort(int nodes) throws IOException {
+    /** A first port from which a local cluster of this size finds its ports free. */
+    public static int freePort(int nodes) throws IOException {
         return IntStream.iterate(FIRST_PORT, port -> port <= LAST_PORT, port -> port + PORT_BLOCK)
                 .filter(port -> IntStream.rangeClosed(1, nodes)
                         .allMatch(id ->

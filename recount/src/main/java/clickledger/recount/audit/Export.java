@@ -34,7 +34,8 @@ final class Export {
         hashes.entrySet().parallelStream().forEach(file -> check(file.getKey(), file.getValue()));
         try (Stream<Path> paths = Files.walk(folder.toRealPath())) {
             Path root = folder.toRealPath();
-            for (String name : paths.map(path -> root.relativize(path).toString()).toList()) {
+            for (String name :
+                    paths.map(path -> root.relativize(path).toString()).toList()) {
                 if ((name.endsWith(".parquet") || name.equals(SEAL)) && !hashes.containsKey(name)) {
                     throw new BrokenArchiveException(name, "is not listed in " + CHECKSUMS);
                 }
@@ -86,7 +87,8 @@ final class Export {
     /** SQL for the rows of one ledger shard's table. */
     String table(int shard, Table table) {
         String prefix = tablePrefix(shard, table);
-        List<Path> parts = under(prefix).keySet().stream().map(rest -> path(prefix + rest)).toList();
+        List<Path> parts =
+                under(prefix).keySet().stream().map(rest -> path(prefix + rest)).toList();
         if (parts.isEmpty()) {
             throw wrong(shard, table, "is missing");
         }
@@ -98,7 +100,10 @@ final class Export {
             throw new BrokenArchiveException(CHECKSUMS, "is missing from " + folder);
         }
         String text = Files.readString(path(CHECKSUMS), ISO_8859_1);
-        text.lines().map(CHECKSUM::matcher).filter(Matcher::matches).forEach(line -> hashes.put(line.group(2), line.group(1)));
+        text.lines()
+                .map(CHECKSUM::matcher)
+                .filter(Matcher::matches)
+                .forEach(line -> hashes.put(line.group(2), line.group(1)));
         if (!Sha256.list(hashes).equals(text)) {
             throw new BrokenArchiveException(CHECKSUMS, "is not a sorted list of hashes and names");
         }

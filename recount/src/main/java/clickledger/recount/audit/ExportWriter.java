@@ -66,7 +66,10 @@ public final class ExportWriter implements AutoCloseable {
                 database.set("text", Database.pattern(text));
                 database.execute("SET preserve_insertion_order = true; CREATE TABLE part (" + table.definition() + ")");
                 database.execute("COPY part FROM ${text} (FORMAT csv, HEADER, AUTO_DETECT false)");
-                save(database, "part", Export.tablePrefix(ledgerShard, table) + String.format(Locale.ROOT, "%05d.parquet", part));
+                save(
+                        database,
+                        "part",
+                        Export.tablePrefix(ledgerShard, table) + String.format(Locale.ROOT, "%05d.parquet", part));
             }
         }
     }

@@ -22,7 +22,8 @@ final class ExportedArchive {
         SortedMap<String, String> hashes = export.under(folder);
         SealedPeriod.ClickShard sealed = export.seal().clickShards().get(shard);
         if (!Sha256.of(Sha256.list(hashes)).equals(sealed.filesSha256())) {
-            throw new BrokenArchiveException(folder, "doesn't hold the " + sealed.files() + " files that the seal names");
+            throw new BrokenArchiveException(
+                    folder, "doesn't hold the " + sealed.files() + " files that the seal names");
         }
         if (hashes.isEmpty()) {
             return List.of();
@@ -55,7 +56,8 @@ final class ExportedArchive {
             segments.merge(half.number(), half, ExportedArchive::join);
         });
         Segment last = segments.lastEntry().getValue();
-        if (last.lastStampMs() >= export.seal().borders().firstStampMs() && last.endPosition() != sealed.cutPosition()) {
+        if (last.lastStampMs() >= export.seal().borders().firstStampMs()
+                && last.endPosition() != sealed.cutPosition()) {
             throw new BrokenArchiveException(
                     folder, "ends at position " + last.endPosition() + ", but its cut is at " + sealed.cutPosition());
         }

@@ -55,12 +55,15 @@ final class InvoiceCheck {
 
     private void check(ResultSet invoice) throws SQLException {
         require(invoice.getBoolean("sums"), invoice, "is not the sum of its lines");
-        require(invoice.getLong("number") == sealed.firstInvoiceNumber() + invoices, invoice, "is numbered out of turn");
+        require(
+                invoice.getLong("number") == sealed.firstInvoiceNumber() + invoices,
+                invoice,
+                "is numbered out of turn");
         BigDecimal cost = invoice.getBigDecimal("cost_micros");
         BigDecimal earlier = invoice.getBigDecimal("earlier_cost_micros");
         BigDecimal due = minorUnits(earlier.add(cost)).subtract(minorUnits(earlier));
-        BigDecimal rounding =
-                due.movePointRight(MICRO_DIGITS - export.seal().currencyDigits()).subtract(cost);
+        BigDecimal rounding = due.movePointRight(MICRO_DIGITS - export.seal().currencyDigits())
+                .subtract(cost);
         require(
                 due.compareTo(invoice.getBigDecimal("amount_due")) == 0
                         && rounding.compareTo(invoice.getBigDecimal("rounding_micros")) == 0,

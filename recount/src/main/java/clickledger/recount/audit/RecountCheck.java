@@ -67,7 +67,8 @@ final class RecountCheck {
                 SELECT advertiser_id, ad_id, window_start_ms AS time_ms, clicks_delta AS clicks, voided_delta AS voided,
                     cost_delta_micros AS cost_micros FROM entries""");
         database.set(
-                "recounted", recountedLines.isEmpty() ? "(FROM entry_lines LIMIT 0)" : Database.parquet(recountedLines));
+                "recounted",
+                recountedLines.isEmpty() ? "(FROM entry_lines LIMIT 0)" : Database.parquet(recountedLines));
         compareLines(database, "lines", FIGURES, Table.LINES);
         compareLines(database, "entry_lines", WEIGHTED, Table.ENTRIES);
         database.query("""
@@ -90,7 +91,9 @@ final class RecountCheck {
                 adjustments,
                 adjustedClicks,
                 adjustedCostMicros);
-        if (total.clicks() != seal.clicks() || !total.costMicros().equals(seal.costMicros()) || !found.equals(seal.recount())) {
+        if (total.clicks() != seal.clicks()
+                || !total.costMicros().equals(seal.costMicros())
+                || !found.equals(seal.recount())) {
             throw new BrokenArchiveException(
                     Export.SEAL,
                     "differs from a fresh recount, which finds " + total.clicks() + " clicks, " + total.costMicros()

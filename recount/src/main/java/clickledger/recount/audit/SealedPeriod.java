@@ -53,7 +53,8 @@ public record SealedPeriod(
         try {
             int format = JSON.readTree(document).path("format").asInt(0);
             if (format != FORMAT) {
-                throw new BrokenArchiveException(Export.SEAL, "has format " + format + ", and this release reads " + FORMAT);
+                throw new BrokenArchiveException(
+                        Export.SEAL, "has format " + format + ", and this release reads " + FORMAT);
             }
             return JSON.readValue(document, SealedPeriod.class);
         } catch (JacksonException e) {

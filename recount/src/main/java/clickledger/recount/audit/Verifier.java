@@ -90,7 +90,8 @@ public final class Verifier {
         if (!later.seal().previousSealHash().equals(earlier.sealHash())) {
             throw new BrokenArchiveException(
                     Export.SEAL,
-                    "of " + later.seal().period() + " doesn't follow the seal of " + earlier.seal().period());
+                    "of " + later.seal().period() + " doesn't follow the seal of "
+                            + earlier.seal().period());
         }
         SealedPeriod.LedgerShard last = earlier.seal().ledgerShards().getLast();
         requireNumber(later.seal().ledgerShards().getFirst(), last.firstInvoiceNumber() + last.invoices());

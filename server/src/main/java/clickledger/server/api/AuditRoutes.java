@@ -9,8 +9,8 @@ import clickledger.core.periods.Seal;
 import clickledger.core.periods.SealDocument;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Role;
 import clickledger.recount.audit.Table;
-import clickledger.server.auth.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.Cursors;
 import clickledger.server.http.Json;
@@ -37,10 +37,14 @@ final class AuditRoutes {
 
     record ArchiveFileView(String name, long sizeBytes, String sha256) {}
 
-    record ArchiveFileList(List<ArchiveFileView> files, @Nullable String nextCursor) {}
+    record ArchiveFileList(
+            List<ArchiveFileView> files, @Nullable String nextCursor) {}
 
     /** Every value is text, so that no reader rounds it. */
-    record TableRows(List<String> columns, List<List<String>> rows, @Nullable String nextCursor) {}
+    record TableRows(
+            List<String> columns,
+            List<List<String>> rows,
+            @Nullable String nextCursor) {}
 
     /** {@code skip} counts the files of that segment that were listed already. */
     record FileCursor(long segment, int skip) {}
@@ -61,7 +65,8 @@ final class AuditRoutes {
                         .json(ArchiveFileList.class, this::files),
                 Route.get("/v1/archive/{shard}/{name}", "One Parquet file of a click shard's archive")
                         .allow(Role.FINANCE)
-                        .query(Parameter.optional("copy", "Which replica's copy to send: 0 (the default), 1 and so on."))
+                        .query(Parameter.optional(
+                                "copy", "Which replica's copy to send: 0 (the default), 1 and so on."))
                         .to(PARQUET, this::file),
                 Route.get(
                                 "/v1/periods/{period}/ledger/{shard}/{table}",
@@ -81,9 +86,10 @@ final class AuditRoutes {
         FileCursor given = call.cursor(FileCursor.class);
         FileCursor from = given == null ? new FileCursor(0, 0) : given;
         int limit = call.limit();
-        return seals.of(call.period("period")).thenCompose(seal -> node.ask(
-                        shard, new ReadManifest(Long.MIN_VALUE, seal.cutMs(), Math.max(0, from.segment())))
-                .thenApply(manifest -> page(manifest, seal.archives().get(shard.index()), from, limit)));
+        return seals.of(call.period("period"))
+                .thenCompose(seal -> node.ask(
+                                shard, new ReadManifest(Long.MIN_VALUE, seal.cutMs(), Math.max(0, from.segment())))
+                        .thenApply(manifest -> page(manifest, seal.archives().get(shard.index()), from, limit)));
     }
 
     private static ArchiveFileList page(Manifest manifest, Seal.ArchiveCut cut, FileCursor from, int limit) {
@@ -131,9 +137,7 @@ final class AuditRoutes {
                     return Optional.of(piece.bytes()).filter(bytes -> bytes.length > 0);
                 });
         // The first piece is read before the status is sent, so that a missing file is a 404.
-        return pieces.next()
-                .thenApply(start ->
-                        new Reply(200, PARQUET, Map.of(), start.orElse(new byte[0]), pieces));
+        return pieces.next().thenApply(start -> new Reply(200, PARQUET, Map.of(), start.orElse(new byte[0]), pieces));
     }
 
     private CompletableFuture<TableRows> table(Call call) {
@@ -156,6 +160,7 @@ final class AuditRoutes {
                 .filter(shard -> shard.toString().equals(name))
                 .findAny()
                 .orElseThrow(() -> new Refusal(
-                        Refusal.Code.NOT_FOUND, "shard must be one of " + shards.getFirst() + " to " + shards.getLast()));
+                        Refusal.Code.NOT_FOUND,
+                        "shard must be one of " + shards.getFirst() + " to " + shards.getLast()));
     }
 }

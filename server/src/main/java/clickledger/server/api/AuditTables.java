@@ -7,7 +7,7 @@ import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing;
-import clickledger.core.ledger.run.Row;
+import clickledger.core.ledger.store.Row;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.periods.Seal;
 import clickledger.core.replica.ShardId;
@@ -63,8 +63,8 @@ record AuditTables(NodeServices node, Seal seal, ShardId shard) {
     private Stream<List<String>> link(Publish publish) {
         return publish.links().stream()
                 .filter(link -> link.period() == seal.period())
-                .map(link ->
-                        row(publish.number(), publish.watermarkMs(), publish.recordedAtMs(), link.entries(), link.hash()));
+                .map(link -> row(
+                        publish.number(), publish.watermarkMs(), publish.recordedAtMs(), link.entries(), link.hash()));
     }
 
     private static Stream<List<String>> adjustments(Publish publish) {

@@ -32,7 +32,8 @@ public final class ArchiveFiles {
     static void serve(Transport transport, LocalArchives archives) {
         transport.serve(
                 ReadPiece.class,
-                (_, request) -> CompletableFuture.supplyAsync(() -> read(archives, request), Thread::startVirtualThread));
+                (_, request) ->
+                        CompletableFuture.supplyAsync(() -> read(archives, request), Thread::startVirtualThread));
     }
 
     private static Piece read(LocalArchives archives, ReadPiece request) {

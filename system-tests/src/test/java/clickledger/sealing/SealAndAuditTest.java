@@ -1,0 +1,293 @@
+package clickledger.sealing;
+
+import static clickledger.sealing.MiscountingLedger.DOUBLED_AD;
+import static clickledger.sealing.MiscountingLedger.LOST_AD;
+import static clickledger.sealing.MiscountingLedger.SHIFTED_AD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import clickledger.cli.Main;
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.load.ScratchCluster;
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
+import clickledger.client.Click;
+import clickledger.client.ClickLedgerClient;
+import clickledger.client.Verdict;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ShardId;
+import clickledger.recount.Database;
+import clickledger.recount.Limits;
+import clickledger.recount.Sha256;
+import clickledger.server.node.Node;
+import clickledger.server.node.Replicas;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Three real nodes whose ledgers miscount, in New York over the 25-hour day: the recount must mend the first period,
+ * and an auditor must be able to check every period from its export.
+ */
+class SealAndAuditTest {
+    private record Run(int exitCode, String text) {}
+
+    private static final String LONG_DAY = "2027-11-07";
+    private static final String NEXT_DAY = "2027-11-08";
+    private static final String EMPTY_DAY = "2027-11-09";
+    private static final Instant NOON = Instant.parse("2027-11-07T17:00:00Z");
+    private static final Instant LAST_MINUTE = Instant.parse("2027-11-08T04:59:00Z");
+    private static final Instant CUT = Instant.parse("2027-11-08T11:15:00Z");
+    private static final long COST = 12_345;
+    private static final List<Node> NODES = new ArrayList<>();
+
+    @TempDir
+    static Path folder;
+
+    private static ClickLedgerClient client;
+
+    @BeforeAll
+    static void billTwoDaysAndExportThem() throws IOException {
+        start();
+        for (int i = 0; i < 300; i++) {
+            client.submit(new Click("c" + i, 1 + i % 20, 1 + i % 7, NOON.minusSeconds(i), COST, "pub-1"));
+        }
+        for (long ad : List.of(DOUBLED_AD, LOST_AD, SHIFTED_AD)) {
+            client.submit(new Click("bug" + ad, 77, ad, NOON, COST, null));
+        }
+        client.flush();
+        client.submit(new Click("c0", 1, 1, NOON, COST, null));
+        client.submit(new Click("c1", 2, 2, NOON, COST + 1, null));
+        client.submit(new Click("old", 1, 1, NOON.minus(Duration.ofDays(2)), COST, null));
+        client.submit(new Verdict("v", "c2", Verdict.Action.VOID, "farm", null));
+        client.submit(new Verdict("v", "nobody", Verdict.Action.VOID, "farm", null));
+        setClock(CUT.minus(Duration.ofMinutes(10)));
+        client.submit(new Click("just-in-time", 1, 1, LAST_MINUTE, COST, null));
+        setClock(CUT);
+        client.submit(new Click("after-the-cut", 1, 1, LAST_MINUTE, COST, null));
+        client.submit(new Click("next-day", 1, 1, CUT, COST, null));
+        client.submit(new Verdict("v", "c2", Verdict.Action.RETRACT, null, null));
+        setClock(CUT.plus(Duration.ofHours(20)));
+        client.submit(new Verdict("v", "c5", Verdict.Action.VOID, "farm", NOON.minusSeconds(5)));
+        setClock(CUT.plus(Duration.ofDays(60)));
+        await().atMost(Duration.ofMinutes(2))
+                .untilAsserted(() -> assertThat(period("2028-01-06").toString()).contains("\"sealed\""));
+        for (String day : List.of(LONG_DAY, NEXT_DAY, EMPTY_DAY)) {
+            Run export =
+                    run("export", "--dir", folder.resolve("cluster"), "--period", day, "--out", folder.resolve(day));
+            assertThat(export.exitCode()).as(export.text()).isZero();
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        if (client != null) {
+            client.close();
+        }
+        NODES.forEach(Node::close);
+    }
+
+    @Test
+    void sealsTheRightTotalDespiteTheMiscounts() {
+        JsonNode period = period(LONG_DAY);
+        assertThat(figures(period, "clicks", "cost_micros")).isEqualTo(list(303, 303 * COST));
+        JsonNode recount = period.get("recount");
+        assertThat(figures(recount, "attempts", "invalid", "duplicates", "conflicts", "voided", "adjustments"))
+                .isEqualTo(list(307, 1, 2, 1, 1, 4));
+        assertThat(figures(client.get("/v1/periods/" + LONG_DAY + "/invoices/77"), "clicks", "cost_micros"))
+                .isEqualTo(list(3, 3 * COST));
+    }
+
+    @Test
+    void leavesATraceOfEachCorrection() {
+        assertThat(client.list("/v1/advertisers/77/ledger", "entries")
+                        .filter(entry -> entry.get("reason").asString().equals("recount"))
+                        .map(entry -> figures(entry, "ad_id", "revision", "clicks_delta", "clicks")))
+                .containsExactly(
+                        list(DOUBLED_AD, 2, -1, 1),
+                        list(LOST_AD, 1, 1, 1),
+                        list(SHIFTED_AD, 1, 1, 1),
+                        list(SHIFTED_AD, 2, -1, 0));
+        assertThat(sql(LONG_DAY, "SELECT evidence FROM '*/adjustments-*.parquet' WHERE ad_id = " + DOUBLED_AD))
+                .singleElement()
+                .asString()
+                .startsWith("the archive bills 1 clicks, 0 voided, 12345 micros; the ledger billed 2 clicks");
+    }
+
+    @Test
+    void billsChangesAfterTheCutAsPriorPeriodLines() {
+        JsonNode recount = period(NEXT_DAY).get("recount");
+        assertThat(figures(recount, "clicks", "attempts", "prior_period_clicks", "unmatched_verdicts", "adjustments"))
+                .isEqualTo(list(2, 1, 1, 1, 0));
+    }
+
+    @Test
+    void verifiesTheChainOfExports() {
+        Run verify = run(
+                "verify",
+                folder.resolve(LONG_DAY),
+                folder.resolve(NEXT_DAY),
+                folder.resolve(EMPTY_DAY),
+                "--seal-hash",
+                period(EMPTY_DAY).get("seal_hash").asString());
+        assertThat(verify.exitCode()).as(verify.text()).isZero();
+        assertThat(verify.text()).contains(LONG_DAY + " verified", "303 clicks", "21 invoices, 4 adjustments");
+        assertFails("seal.json of 2027-11-09 doesn't follow", folder.resolve(LONG_DAY), folder.resolve(EMPTY_DAY));
+        assertFails("seal.json has the hash", folder.resolve(EMPTY_DAY), "--seal-hash", "00");
+    }
+
+    @Test
+    void namesAnyFileThatIsChangedOrMissing() throws IOException {
+        Path export = folder.resolve(LONG_DAY);
+        for (Path file : files(export)) {
+            byte[] original = Files.readAllBytes(file);
+            byte[] changed = original.clone();
+            changed[changed.length / 2] ^= 1;
+            String name = export.relativize(file).toString();
+            try {
+                Files.write(file, changed);
+                assertFails(name, export);
+                Files.delete(file);
+                assertFails(name + " is missing", export);
+            } finally {
+                Files.write(file, original);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            lines     | clicks = clicks + 1                            | lines-*.parquet differs from a fresh recount
+            entries   | window_start_ms = window_start_ms - 60000      | entries-*.parquet differs from a fresh recount
+            publishes | watermark_ms = watermark_ms + 1                | breaks the hash chain
+            invoices  | cost_micros = cost_micros + 10000              | is not the sum of its lines
+            invoices  | amount_due = amount_due + 1                    | is rounded wrongly
+            invoices  | number = number + 1                            | is numbered out of turn
+            attempts  | cost_micros = 0                                | files that the seal names
+            """)
+    void catchesAForgeryWithMatchingChecksums(String table, String change, String message, @TempDir Path forged)
+            throws IOException {
+        Path export = folder.resolve(LONG_DAY);
+        String checksums = Files.readString(export.resolve("SHA256SUMS"));
+        for (Path file : files(export)) {
+            Path copy = forged.resolve(export.relativize(file));
+            Files.createDirectories(copy.getParent());
+            if (file.getFileName().toString().startsWith(table + "-")) {
+                sql(
+                        LONG_DAY,
+                        "CREATE TABLE t AS FROM '%s'; UPDATE t SET %s; COPY t TO '%s'; SELECT 1"
+                                .formatted(file, change, copy));
+                String name = "  " + export.relativize(file);
+                checksums = checksums.replace(Sha256.of(file) + name, Sha256.of(copy) + name);
+            } else {
+                Files.copy(file, copy);
+            }
+        }
+        Files.writeString(forged.resolve("SHA256SUMS"), checksums);
+        assertFails(message, forged);
+    }
+
+    @ParameterizedTest
+    @CsvSource({LONG_DAY, NEXT_DAY, EMPTY_DAY})
+    void theManualsSqlGivesTheSealedTotal(String day) throws IOException {
+        String script = Files.readString(Path.of("../docs/audit.md")).replaceAll("(?s).*```sql(.*?)```.*", "$1");
+        assertThat(sql(day, script)).map(Long::parseLong).isEqualTo(figures(period(day), "clicks", "cost_micros"));
+    }
+
+    private static void start() throws IOException {
+        LocalCluster cluster = LocalCluster.create(
+                folder.resolve("cluster"),
+                3,
+                ScratchCluster.freePort(3),
+                NOON,
+                Map.of("billing.zone", "America/New_York"));
+        for (LocalNode node : cluster.nodes()) {
+            NODES.add(Node.start(
+                    NodeConfig.read(node.configDir()),
+                    new Node.Environment(InstantSource.system(), SealAndAuditTest::replicas)));
+        }
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> cluster.nodes().stream().allMatch(LocalCluster::isReady));
+        client = ClusterOptions.of(cluster.directory()).client().open();
+    }
+
+    private static Replica.Factory replicas(NodeConfig config, ShardId shard) {
+        Replica.Factory real = Replicas.factory(config, shard);
+        return shard.kind() == ShardId.Kind.LEDGER
+                ? (context, checkpoint) -> new MiscountingLedger(real.open(context, checkpoint))
+                : real;
+    }
+
+    private static void setClock(Instant now) {
+        client.flush();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> client.request("POST", "/v1/clock", Map.of("now", now.toString()))
+                                .status()
+                        == 200);
+    }
+
+    private static JsonNode period(String day) {
+        return client.get("/v1/periods/" + day);
+    }
+
+    private static List<Long> figures(JsonNode object, String... names) {
+        return Stream.of(names).map(name -> object.required(name).asLong()).toList();
+    }
+
+    private static List<Long> list(long... figures) {
+        return LongStream.of(figures).boxed().toList();
+    }
+
+    private static List<Path> files(Path export) throws IOException {
+        try (Stream<Path> paths = Files.walk(export)) {
+            return paths.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    /** Runs SQL as if in the export's folder, and gives the values of its last statement. */
+    private static List<String> sql(String day, String script) {
+        List<String> values = new ArrayList<>();
+        try (Database database = new Database(new Limits(1, 1 << 28, 1 << 28), folder.resolve("spill"))) {
+            database.query("SET file_search_path = '" + folder.resolve(day) + "';" + script, row -> {
+                for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+                    values.add(row.getString(column));
+                }
+            });
+        }
+        return values;
+    }
+
+    private static void assertFails(String message, Object... arguments) {
+        Run verify = run("verify", arguments);
+        assertThat(verify.text()).contains(message).hasLineCount(1);
+        assertThat(verify.exitCode()).isEqualTo(1);
+    }
+
+    private static Run run(String command, Object... arguments) {
+        StringWriter text = new StringWriter();
+        int exitCode = Main.commandLine()
+                .setOut(new PrintWriter(text))
+                .setErr(new PrintWriter(text))
+                .execute(Stream.concat(Stream.of(command), Stream.of(arguments).map(Object::toString))
+                        .toArray(String[]::new));
+        return new Run(exitCode, text.toString());
+    }
+}
