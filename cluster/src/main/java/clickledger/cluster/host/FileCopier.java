@@ -6,6 +6,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -71,6 +72,13 @@ record FileCopier(NodeServices services, ShardId shard, FileStore store, IntCons
                 .filter(Objects::nonNull)
                 .filter(offer -> offer.manifest().index() >= minIndex)
                 .max(Comparator.comparingLong(offer -> offer.manifest().index()));
+    }
+
+    /** Whether copying a checkpoint would make these files needless. */
+    boolean hasCheckpointWithout(List<FileRef> lost, long minIndex) {
+        return newestCheckpoint(minIndex)
+                .filter(offer -> Collections.disjoint(offer.manifest().files(), lost))
+                .isPresent();
     }
 
     private boolean tryCopy(int node, FileRef file) {

@@ -7,9 +7,11 @@ import clickledger.cluster.raft.LogFolder;
 import clickledger.cluster.raft.RaftMember;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.DiskFileStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +75,7 @@ final class Recovery {
     }
 
     /** Throws if it needs a copy that no node in reach can give. The caller tries again. */
-    RaftMember.Origin prepare() throws IOException {
+    RaftMember.Origin prepare(Replica.Factory factory) throws IOException {
         Manifest manifest = readManifest();
         PeerId self = soundIdentity(manifest).orElse(null);
         if (self == null) {
@@ -87,8 +89,12 @@ final class Recovery {
         LogFolder.Contents contents = log.recover(manifest == null ? null : manifest.base(), mark);
         try (DiskFileStore store = new DiskFileStore(folder.files())) {
             FileCopier copier = new FileCopier(services, shard, store, pace);
-            if (folder.isCopying() || !repairFiles(manifest, copier, store) || neededIndex >= 0) {
-                manifest = copyCheckpoint(copier, Math.max(neededIndex, contents.firstIndex() - 1));
+            long minIndex = Math.max(neededIndex, contents.firstIndex() - 1);
+            List<FileRef> lost = folder.isCopying() ? List.of() : repairFiles(manifest, copier, store, factory);
+            // With no cure in reach it starts anyway: every read is checked, so it serves what it can and no more.
+            boolean curable = !lost.isEmpty() && copier.hasCheckpointWithout(lost, minIndex);
+            if (folder.isCopying() || neededIndex >= 0 || curable) {
+                manifest = copyCheckpoint(copier, minIndex);
                 log.recover(manifest.base(), mark);
             }
         } finally {
@@ -141,27 +147,34 @@ final class Recovery {
         return founders.contains(self) ? founders : List.of();
     }
 
-    /** Reads only the suspect files through; checked reads and the scrubber find damage in the others. */
-    private boolean repairFiles(@Nullable Manifest manifest, FileCopier copier, DiskFileStore store) {
+    /**
+     * Gives the files that it could neither fetch nor rebuild. It reads only the suspect ones through; checked reads
+     * and the scrubber find damage in the others.
+     */
+    private List<FileRef> repairFiles(
+            @Nullable Manifest manifest, FileCopier copier, DiskFileStore store, Replica.Factory factory) {
         present.clear();
-        List<FileRef> files = manifest == null ? List.of() : manifest.files();
-        for (FileRef file : files) {
-            boolean sound = suspects.contains(file.name()) ? folder.holdsIntact(file, pace) : folder.hasSizeOf(file);
+        List<FileRef> lost = new ArrayList<>();
+        for (FileRef file : manifest == null ? List.<FileRef>of() : manifest.files()) {
+            boolean sound = suspects.remove(file.name()) ? folder.holdsIntact(file, pace) : folder.hasSizeOf(file);
             if (!sound) {
-                LOG.warn("{}: {} is missing or damaged, so it is fetched from another replica", shard, file.name());
+                LOG.warn("{}: {} is missing or damaged", shard, file.name());
             }
             if (sound || copier.copyFromAny(file, 0)) {
                 present.put(file.name(), file);
-                suspects.remove(file.name());
+            } else {
+                lost.add(file);
             }
         }
-        boolean whole = files.stream().allMatch(file -> present.containsKey(file.name()));
-        if (whole) {
-            // What is left was written after the checkpoint, and will be written again.
-            store.list().stream().filter(suspects::contains).forEach(store::delete);
-            suspects.clear();
+        // The other suspects were written after the checkpoint, and will be written again.
+        store.list().stream().filter(suspects::contains).forEach(store::delete);
+        suspects.clear();
+        if (manifest != null && !lost.isEmpty()) {
+            LOG.warn("{}: no replica in reach has {} of its files, so it rebuilds those it can", shard, lost.size());
+            factory.restore(services.config().spec(), store, manifest.checkpoint(), List.copyOf(lost));
+            lost.removeIf(file -> folder.holdsIntact(file, pace));
         }
-        return whole;
+        return lost;
     }
 
     private Manifest copyCheckpoint(FileCopier copier, long minIndex) throws IOException {

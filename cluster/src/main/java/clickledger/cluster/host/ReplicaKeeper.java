@@ -118,9 +118,10 @@ final class ReplicaKeeper {
     }
 
     private Ending runOnce() throws IOException {
-        ReplicaRun current = new ReplicaRun(services, shard, folder, recovery.prepare(), suspects);
+        Replica.Factory replicas = factory.get();
+        ReplicaRun current = new ReplicaRun(services, shard, folder, recovery.prepare(replicas), suspects);
         try {
-            current.start(factory.get());
+            current.start(replicas);
             run = current;
             RunWatch watch = new RunWatch(services, current, recovery, spread, () -> invitedMs);
             while (!closed.isDone() && !await(current.ending, WATCH_INTERVAL_MS)) {

@@ -6,8 +6,10 @@ import clickledger.core.io.FileRef;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,7 @@ final class Scrubber {
     private final Collection<ReplicaKeeper> keepers;
     private final Pacer pacer;
     private final ArrayDeque<Check> pass = new ArrayDeque<>();
+    private final Set<FileRef> stoppedFor = new HashSet<>();
     private long nextPassMs = NodeServices.elapsedMs();
 
     private interface Check {
@@ -104,7 +107,7 @@ final class Scrubber {
         }
     }
 
-    /** A replica stops for a damaged file only if that can cure it. Otherwise it serves what it can. */
+    /** A replica stops for a damaged file only if that may cure it. Otherwise it serves what it can. */
     private void repair(ReplicaRun run, FileRef file) {
         FileCopier copier = new FileCopier(
                 services, run.shard, run.files, services.catchUpPace().until(run.ending::isDone));
@@ -113,14 +116,13 @@ final class Scrubber {
             return;
         }
         Manifest own = run.folder.manifest();
-        boolean curable = own != null
-                && own.files().contains(file)
-                && copier.newestCheckpoint(own.index())
-                        .filter(offer -> !offer.manifest().files().contains(file))
-                        .isPresent();
-        if (curable) {
-            run.failed(new DamagedFileException(file.name(), "no other replica has the same file"));
-        } else if (files(run).contains(file)) {
+        if (own == null || !files(run).contains(file)) {
+            return;
+        }
+        // The first stop lets the replica try to rebuild the file from its others.
+        if (stoppedFor.add(file) || copier.hasCheckpointWithout(List.of(file), own.index())) {
+            run.failed(new DamagedFileException(file.name(), "no replica in reach has the same file"));
+        } else {
             LOG.error("{}: {} is damaged, and no replica in reach can repair it yet", run.shard, file.name());
         }
     }

@@ -67,8 +67,13 @@ final class TestCluster implements AutoCloseable {
 
     static TestCluster started(Path root, int size, int replicas) throws IOException {
         TestCluster cluster = new TestCluster(root, size, replicas);
-        cluster.nodes.forEach(Node::start);
-        cluster.awaitSettled();
+        try {
+            cluster.nodes.forEach(Node::start);
+            cluster.awaitSettled();
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
         return cluster;
     }
 
