@@ -35,6 +35,8 @@ final class RowWriter {
     private int[] groupOffsets = new int[4];
     private int rows;
     private long lastStampMs;
+    private @Nullable RowCursor lastRead;
+    private int lastReadRow;
 
     RowWriter(int expectedBytes) {
         bytes = new ByteWriter(expectedBytes);
@@ -96,9 +98,13 @@ final class RowWriter {
         return bytes.array().length + (long) Integer.BYTES * groupOffsets.length;
     }
 
-    /** A cursor that stands on the row. */
+    /** A cursor that stands on the row; don't move it. A duplicate asks for its row twice, so the last is kept. */
     RowCursor read(int row) {
-        return new RowCursor(bytes.array(), groupOffsets[row / GROUP_ROWS], bytes.size()).skip(row % GROUP_ROWS + 1);
+        if (lastRead == null || row != lastReadRow) {
+            lastRead = view().read(row);
+            lastReadRow = row;
+        }
+        return lastRead;
     }
 
     /** The rows so far. Rows are only appended, so another thread may read the view while more are written. */
