@@ -8,6 +8,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class Values {
     /** RFC 3339 allows this for a UTC time whose local offset is unknown, but the parser does not. */
     private static final String UTC_FROM_ELSEWHERE = "-00:00";
 
+    private static final Pattern OFFSET_WITHOUT_COLON = Pattern.compile(":\\d\\d(\\.\\d+)?[+-]\\d\\d(\\d\\d)?$");
     private static final int MAX_QUOTED_CHARS = 48;
     private static final long NOT_DIGITS = -1;
     private static final long OVERFLOW = -2;
@@ -85,7 +87,9 @@ public final class Values {
             if (time.endsWith(UTC_FROM_ELSEWHERE)) {
                 return timeMs(field, time.substring(0, length - UTC_FROM_ELSEWHERE.length()) + "Z");
             }
-            cause = "is not a valid time";
+            cause = OFFSET_WITHOUT_COLON.matcher(time).find()
+                    ? "needs an offset like +09:00, with a colon"
+                    : "is not a valid time";
         }
         throw Problem.invalid(field + " " + quote(new String(text, offset, length)) + " " + cause
                 + "; send RFC 3339, such as 2027-01-05T12:00:03Z, or epoch milliseconds");

@@ -75,6 +75,7 @@ class BatchParserTest {
                 arguments(with("event_time", "-1"), "event_time -1 is negative"),
                 arguments(with("event_time", "\"2027-01-05T12:00:00\""), "has no offset"),
                 arguments(with("event_time", "\"2027-01-05 12:00:00.120\""), "has no offset"),
+                arguments(with("event_time", "\"2027-01-05T12:00:00+0900\""), "with a colon"),
                 arguments(with("event_time", "\"2027-01-05\""), "has no time of day"),
                 arguments(with("event_time", "\"2027-01-05T12:00Z\""), "has no seconds"),
                 arguments(with("event_time", "\"2027-02-30T12:00:00Z\""), "is not a valid time"),

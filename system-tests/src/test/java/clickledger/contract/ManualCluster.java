@@ -1,0 +1,120 @@
+package clickledger.contract;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import clickledger.cli.local.Launch;
+import clickledger.cli.local.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
+import tools.jackson.databind.JsonNode;
+
+/** Three real processes on free ports and a manual clock, used only through HTTP. */
+public final class ManualCluster implements AutoCloseable {
+    public static final int NODES = 3;
+
+    private final LocalCluster local;
+    private final String token;
+    private Instant now;
+
+    public ManualCluster(Path directory, String now, Map<String, String> settings) throws IOException {
+        Map<String, String> all = new HashMap<>(Map.of("memory.heap", "512m", "memory.ids", "64m"));
+        all.putAll(settings);
+        this.now = Instant.parse(now);
+        local = LocalCluster.create(directory, NODES, freePorts(), this.now, all);
+        token = local.token();
+        try {
+            startAll();
+        } catch (IOException | RuntimeException e) {
+            local.kill();
+            throw e;
+        }
+    }
+
+    public static ConditionFactory eventually() {
+        return await().atMost(Duration.ofMinutes(2)).pollDelay(Duration.ZERO).pollInSameThread();
+    }
+
+    public LocalCluster local() {
+        return local;
+    }
+
+    public Instant now() {
+        return now;
+    }
+
+    /** Starts the nodes that are down, and waits until all serve. */
+    public void startAll() throws IOException {
+        local.start(Launch.PLAIN);
+        local.awaitReady();
+    }
+
+    public Api node(int id) {
+        return new Api(local.node(id).url(), token);
+    }
+
+    public void setClock(Instant time) {
+        eventually()
+                .until(() -> node(1).post("/v1/clock", Map.of("now", time.toString()))
+                                .status()
+                        == 200);
+        now = time;
+    }
+
+    /** Waits, as the contract says, until all earlier writes can be read. */
+    public void publish() {
+        setClock(now.plusMillis(1));
+        eventually()
+                .until(() -> now.toString()
+                        .equals(node(1).read("/v1/status").get("watermark").stringValue(null)));
+    }
+
+    public JsonNode awaitSeal(String period) {
+        return eventually()
+                .until(
+                        () -> node(1).get("/v1/periods/" + period).json(),
+                        status -> status.path("state").asString().equals("sealed"));
+    }
+
+    /** Sends items that must all be confirmed. */
+    public JsonNode store(String path, List<Map<String, Object>> items) {
+        Api.Answer answer = node(1).post(path, items);
+        assertThat(answer.status()).as(answer.text()).isEqualTo(200);
+        return answer.json();
+    }
+
+    @Override
+    public void close() {
+        local.kill();
+    }
+
+    /** Below the range from which the system picks the ports of outgoing connections. */
+    private static int freePorts() {
+        return new Random()
+                .ints(200, 320)
+                .map(block -> block * 100)
+                .filter(port -> IntStream.rangeClosed(1, NODES)
+                        .allMatch(id ->
+                                isFree(LocalCluster.httpPort(port, id)) && isFree(LocalCluster.peerPort(port, id))))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package clickledger.contract;
+
+import static clickledger.contract.Api.click;
+import static clickledger.contract.Api.row;
+import static clickledger.contract.Api.rows;
+import static clickledger.contract.Api.verdict;
+import static clickledger.contract.ManualCluster.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A token's life on a real cluster, through the command line. */
+class TokenContractTest {
+    @TempDir
+    Path directory;
+
+    private String token(int exitCode, String... arguments) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        String[] line = Stream.of(List.of("token"), List.of(arguments), List.of("--dir", directory.toString()))
+                .flatMap(List::stream)
+                .toArray(String[]::new);
+        int exited = Main.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute(line);
+        assertThat(exited).as(err.toString()).isEqualTo(exitCode);
+        return (exitCode == 0 ? out : err).toString().strip();
+    }
+
+    @Test
+    void worksOnEveryNodeAtOnceUntilRevokedAndIsNeverWrittenDown() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(directory, "2027-01-05T12:00:00Z", Map.of())) {
+            String edge = token(0, "create", "edge", "--role", "ingest");
+            for (int id = 1; id <= ManualCluster.NODES; id++) {
+                assertThat(cluster.node(id)
+                                .as(edge)
+                                .post("/v1/clicks", click("c", 17, 1, cluster.now(), 1))
+                                .status())
+                        .isEqualTo(200);
+            }
+            String analyst = token(0, "create", "analyst", "--role", "fraud");
+            String acme = token(0, "create", "acme", "--role", "advertiser", "--advertiser", "17");
+            assertThat(token(1, "create", "edge", "--role", "operator")).contains("there is or was a token named edge");
+            assertThat(token(1, "create", "x", "--role", "advertiser")).contains("advertiser_id is needed");
+            assertThat(token(1, "revoke", edge))
+                    .contains("looks like a token's secret")
+                    .doesNotContain(edge);
+            cluster.node(2).as(analyst).post("/v1/verdicts", verdict("v", "c", "void"));
+            assertThat(rows(cluster.node(3).read("/v1/clicks?click_id=c").get("verdicts"), "author"))
+                    .containsExactly("analyst");
+
+            cluster.local().node(3).kill();
+            token(0, "revoke", "edge");
+            assertThat(cluster.node(1).as(edge).get("/v1/whoami").status()).isEqualTo(401);
+            assertThat(cluster.node(2).as(edge).get("/v1/whoami").status()).isEqualTo(401);
+
+            cluster.local().kill();
+            cluster.startAll();
+            eventually().until(() -> cluster.node(3).as(edge).get("/v1/whoami").status() == 401);
+            assertThat(row(cluster.node(3).as(acme).read("/v1/whoami"), "name", "role", "advertiser_id"))
+                    .isEqualTo("acme advertiser 17");
+            assertThat(rows(cluster.node(1).list("/v1/tokens", "tokens", 2), "name"))
+                    .containsExactly("acme", "analyst", "edge");
+            assertThat(token(0, "list").lines()).hasSize(4);
+
+            cluster.local().kill();
+            assertThat(everythingWritten())
+                    .contains("POST /v1/tokens by admin answered 200: name acme, role advertiser 17")
+                    .contains("DELETE /v1/tokens/{name} by admin answered 200: name edge")
+                    .doesNotContain(edge, analyst, acme, cluster.local().token());
+        }
+    }
+
+    /** The nodes' logs, configuration and data. */
+    private String everythingWritten() throws IOException {
+        StringBuilder all = new StringBuilder();
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (!file.getParent().equals(directory)) {
+                    all.append(new String(Files.readAllBytes(file), ISO_8859_1).replace("\0", ""));
+                }
+            }
+        }
+        return all.toString();
+    }
+}
