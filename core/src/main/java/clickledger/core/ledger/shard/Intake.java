@@ -147,7 +147,11 @@ final class Intake {
         if (full) {
             waiting.addFirst(taken.removeLast());
         }
-        submit(new Gather(batches, isPublishDue(rowBytes, reached)), taken);
+        boolean publish = isPublishDue(rowBytes, reached);
+        if (publish && positions.pendingBytes() + rowBytes > 0) {
+            pace.published(context.loop().elapsedMs());
+        }
+        submit(new Gather(batches, publish), taken);
     }
 
     private boolean isPublishDue(long addedBytes, List<SourcePosition> reached) {

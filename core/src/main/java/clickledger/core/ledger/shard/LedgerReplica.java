@@ -85,14 +85,7 @@ public final class LedgerReplica implements Replica {
     }
 
     private void publish() {
-        positions
-                .publish()
-                .ifPresentOrElse(
-                        draft -> {
-                            books.publish(draft);
-                            pace.published(context.loop().elapsedMs());
-                        },
-                        () -> books.moveWatermark(positions.watermarkMs()));
+        positions.publish().ifPresentOrElse(books::publish, () -> books.moveWatermark(positions.watermarkMs()));
     }
 
     /** The choice depends on the log alone, so that all replicas write the same files. */

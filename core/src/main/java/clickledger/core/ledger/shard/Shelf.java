@@ -114,7 +114,7 @@ final class Shelf {
         for (int first = 0; first + FAN_IN <= filed.size(); first++) {
             List<Filed> group = filed.subList(first, first + FAN_IN);
             if (isMergeable(group) && !merging.contains(group.getFirst())) {
-                Steps.stopOnFailure(context.loop(), merge(List.copyOf(group)));
+                context.loop().orStop(merge(List.copyOf(group)));
             }
         }
     }

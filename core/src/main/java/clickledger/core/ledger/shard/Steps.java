@@ -1,7 +1,6 @@
 package clickledger.core.ledger.shard;
 
 import clickledger.core.replica.Loop;
-import clickledger.core.replica.Refusal;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -18,7 +17,8 @@ final class Steps {
     <T> CompletableFuture<T> add(Supplier<CompletableFuture<T>> step) {
         unfinished++;
         CompletableFuture<T> result = last.thenCompose(_ -> step.get());
-        last = stopOnFailure(loop, result.thenRun(() -> unfinished--));
+        last = result.thenRun(() -> unfinished--);
+        loop.orStop(last);
         return result;
     }
 
@@ -37,17 +37,5 @@ final class Steps {
 
     int unfinished() {
         return unfinished;
-    }
-
-    /** A future swallows what its callbacks throw; this throws it again where the replica's host sees it. */
-    static <T> CompletableFuture<T> stopOnFailure(Loop loop, CompletableFuture<T> future) {
-        return future.whenComplete((_, failure) -> {
-            if (failure != null) {
-                Throwable cause = Refusal.unwrap(failure);
-                loop.execute(() -> {
-                    throw cause instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(cause);
-                });
-            }
-        });
     }
 }

@@ -1,0 +1,222 @@
+package clickledger.storage.runs;
+
+import clickledger.core.io.ByteWriter;
+import clickledger.core.io.FileStore;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.ledger.CountReads.ReadCounts;
+import clickledger.core.ledger.CountReads.ReadTopAds;
+import clickledger.core.ledger.CountReads.Step;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.DeltaRows;
+import clickledger.core.ledger.EntryReads;
+import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.Page;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.TimeRange;
+import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.replica.Request;
+import clickledger.storage.disk.DiskFileStore;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+
+/**
+ * Times one ledger replica on one thread and a real disk: {@code LedgerBenchmark DIRECTORY write}, or {@code DIRECTORY
+ * read ROWS_PER_PUBLISH} for reads over a day of history. Its traffic is one shard's third of Lanternfield's.
+ */
+public final class LedgerBenchmark {
+    private static final long START_MS = Instant.parse("2027-01-05T00:00:00Z").toEpochMilli();
+    private static final long HOUR_MS = 3_600_000;
+    private static final int ADS = 1_000_000;
+    private static final int ADVERTISERS = 133_333;
+    private static final int WIDE_ADS = 250_000;
+    private static final long WIDE = 400_001;
+    private static final long VIRAL = 400_002;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final TestShard shard;
+    private long batches;
+    private long nowMs = START_MS;
+    private long shardCpuNs;
+
+    private enum Traffic {
+        SKEWED,
+        FLAT,
+        HUGE_IDS,
+        ONE_WIDE_ADVERTISER
+    }
+
+    private LedgerBenchmark(FileStore files) {
+        shard = new TestShard(
+                TestShard.spec("UTC", START_MS + TestShard.GRACE_MS, 1, true), LedgerLimits.DEFAULT, files);
+    }
+
+    public static void main(String[] args) throws Exception {
+        FileStore files = new DiskFileStore(Files.createDirectories(Path.of(args[0])));
+        if (args[1].equals("write")) {
+            for (Traffic traffic : Traffic.values()) {
+                new LedgerBenchmark(files).write(traffic, 70, 1_000_000, 1000);
+            }
+        } else {
+            LedgerBenchmark day = new LedgerBenchmark(files);
+            day.write(Traffic.ONE_WIDE_ADVERTISER, 8640, Integer.parseInt(args[2]), 10_000);
+            day.read();
+            day.seal();
+        }
+        files.list().forEach(files::delete);
+    }
+
+    private void write(Traffic traffic, int publishes, int rows, long intervalMs) {
+        for (int publish = 0; publish < publishes; publish++) {
+            nowMs += intervalMs;
+            send(traffic, rows / 2, false);
+            send(traffic, rows / 2, true);
+        }
+        CountReads.Status status = shard.status();
+        long total = (long) publishes * rows;
+        System.out.printf(
+                "%-20s %,d rows: %d ns a row, %.2f entries a row, %.1f bytes an entry, %d runs%n",
+                traffic,
+                total,
+                shardCpuNs / total,
+                (double) status.entries() / total,
+                (double) status.storedBytes() / status.entries(),
+                status.runs());
+    }
+
+    /** The shard runs on the manual clock, so it publishes exactly when a batch moves the time. */
+    private void send(Traffic traffic, int count, boolean publish) {
+        ByteWriter rows = new ByteWriter(count * 16);
+        int uncut = Math.max(shard.spec().firstPeriod(), shard.spec().calendar().firstUncutPeriod(nowMs));
+        for (int i = 0; i < count; i++) {
+            appendRow(rows, traffic, uncut);
+        }
+        long throughMs = shard.spec().createdAtMs() + batches / 2 + (publish ? 1 : 0);
+        DeltaBatch batch = new DeltaBatch(++batches, throughMs, 0, rows.toArray());
+        long beforeNs = cpuNs();
+        shard.deliver(0, batch);
+        shard.loop().run(0);
+        shardCpuNs += cpuNs() - beforeNs;
+        shard.log.replaceAll(_ -> null);
+    }
+
+    private void appendRow(ByteWriter rows, Traffic traffic, int uncut) {
+        long rank = traffic == Traffic.SKEWED || traffic == Traffic.ONE_WIDE_ADVERTISER
+                ? zipf(ADS)
+                : 1 + random.nextInt(ADS);
+        long advertiserId = advertiserOf(rank);
+        long adId = adOf(rank);
+        boolean late = random.nextInt(20) == 0;
+        if (traffic == Traffic.HUGE_IDS) {
+            advertiserId = advertiserId * 0x9E3779B97F4A7C15L >>> 1;
+            adId = adId * 0x9E3779B97F4A7C15L >>> 1;
+        } else if (traffic == Traffic.ONE_WIDE_ADVERTISER && random.nextBoolean()) {
+            advertiserId = WIDE;
+            adId = adOf(1 + random.nextInt(WIDE_ADS));
+        } else if (traffic == Traffic.ONE_WIDE_ADVERTISER && random.nextInt(20) == 0) {
+            advertiserId = VIRAL;
+            adId = 1;
+            late = true;
+        }
+        int minute = (int) ((nowMs - 1 - (late ? random.nextLong(6 * HOUR_MS) : 0)) / 60_000);
+        int kind = late ? DeltaRows.LATE : DeltaRows.ON_TIME;
+        DeltaRows.append(
+                rows,
+                advertiserId,
+                adId,
+                minute,
+                Math.max(minute / 1440, uncut),
+                kind,
+                1,
+                10_000 + random.nextInt(2_000_000));
+    }
+
+    private long zipf(int size) {
+        return (long) Math.pow(size, random.nextDouble());
+    }
+
+    private static long adOf(long rank) {
+        return 1 + rank * 1_299_709 % 3_000_000;
+    }
+
+    private static long advertiserOf(long rank) {
+        return 1 + rank % ADVERTISERS * 3;
+    }
+
+    private void read() {
+        TimeRange day = new TimeRange(START_MS, START_MS + 24 * HOUR_MS);
+        TimeRange hour = new TimeRange(nowMs - HOUR_MS, nowMs);
+        Page all = Page.first(1440);
+        Page ten = Page.first(10);
+        time("any ad, last hour", 20_000, () -> countsOf(1 + random.nextInt(ADS), hour));
+        time("any ad, day", 20_000, () -> countsOf(1 + random.nextInt(ADS), day));
+        time("ad by traffic, day", 5000, () -> countsOf(zipf(ADS), day));
+        time(
+                "advertiser by traffic, day",
+                5000,
+                () -> new ReadCounts(advertiserOf(zipf(ADS)), null, day, Step.MINUTE, null, all));
+        time("top ads by traffic, day", 5000, () -> new ReadTopAds(advertiserOf(zipf(ADS)), day, null, ten));
+        time("viral ad, day", 1000, () -> new ReadCounts(VIRAL, 1L, day, Step.MINUTE, null, all));
+        time(
+                "wide: one ad, day",
+                2000,
+                () -> new ReadCounts(WIDE, adOf(1 + random.nextInt(WIDE_ADS)), day, Step.MINUTE, null, all));
+        time("wide: counts, day", 1000, () -> new ReadCounts(WIDE, null, day, Step.MINUTE, null, all));
+        time("wide: top ads, day", 20, () -> new ReadTopAds(WIDE, day, null, ten));
+        time("wide: top ads, day, after a publish", 20, () -> afterPublish(new ReadTopAds(WIDE, day, null, ten)));
+        time("wide: top ads, any 24 h", 20, () -> {
+            long fromMs = START_MS + random.nextLong(HOUR_MS);
+            return new ReadTopAds(WIDE, new TimeRange(fromMs, fromMs + 24 * HOUR_MS), null, ten);
+        });
+        time(
+                "1,000 entries by traffic",
+                1000,
+                () -> new EntryReads.ReadEntries(advertiserOf(zipf(ADS)), null, day, null, Page.first(1000)));
+        time("10,000 entries of the feed", 50, () -> new EntryReads.ReadFeed(Page.first(10_000)));
+    }
+
+    private Request<?> countsOf(long rank, TimeRange range) {
+        return new ReadCounts(advertiserOf(rank), adOf(rank), range, Step.MINUTE, null, Page.first(1440));
+    }
+
+    private Request<?> afterPublish(Request<?> request) {
+        send(Traffic.ONE_WIDE_ADVERTISER, 10_000, false);
+        send(Traffic.ONE_WIDE_ADVERTISER, 10_000, true);
+        return request;
+    }
+
+    private void seal() {
+        int period = shard.spec().firstPeriod();
+        shard.deliver(0, new DeltaBatch(++batches, shard.spec().calendar().cutMs(period), 0, new byte[0]));
+        time("sum the partitions", 1, () -> new Sealing.SumPartitions(period));
+        time("close and write invoices", 1, () -> new Sealing.ClosePeriod(period, 0));
+        time(
+                "an invoice",
+                5000,
+                () -> new InvoiceReads.ReadInvoice(period, 1, advertiserOf(zipf(1000)), Page.first(1000)));
+        time("10,000 invoices", 50, () -> new InvoiceReads.ListInvoices(period, 1, Page.first(10_000)));
+        time("export 500,000 entries", 10, () -> new Sealing.ExportEntries(period, Page.first(500_000)));
+    }
+
+    private void time(String name, int repeats, Supplier<Request<?>> requests) {
+        long[] tookNs = new long[repeats];
+        for (int i = 0; i < repeats; i++) {
+            Request<?> request = requests.get();
+            long beforeNs = cpuNs();
+            shard.await(shard.replica().handle(request));
+            tookNs[i] = cpuNs() - beforeNs;
+        }
+        Arrays.sort(tookNs);
+        System.out.printf(
+                "%-36s CPU ms: median %9.3f, p99 %9.3f%n",
+                name, tookNs[repeats / 2] / 1e6, tookNs[repeats * 99 / 100] / 1e6);
+    }
+
+    private static long cpuNs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+}

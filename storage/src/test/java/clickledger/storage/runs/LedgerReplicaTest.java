@@ -1,0 +1,273 @@
+package clickledger.storage.runs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.ledger.Adjustment;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.DeltaRows;
+import clickledger.core.ledger.EntryReads;
+import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.Page;
+import clickledger.core.ledger.Publish;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.TimeRange;
+import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LedgerReplicaTest {
+    private static final long NOON_MS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
+    private static final int MINUTE = (int) (NOON_MS / 60_000);
+    private static final int DAY = MINUTE / 1440;
+    private static final Delta CLICK = new Delta(17, 4211, MINUTE, DAY, DeltaRows.ON_TIME, 1, 5000);
+
+    private TestShard shard = shard(1, true, LedgerLimits.TINY);
+    private long batches;
+
+    @Test
+    void anUnreachableSourceHoldsTheWatermarkWhileOthersArePublished() {
+        shard = shard(2, false, LedgerLimits.DEFAULT);
+        send(NOON_MS + 5000, CLICK);
+        shard.loop().run(3000);
+        assertThat(counts().watermarkMs()).isEqualTo(NOON_MS);
+        assertThat(counts().windows())
+                .singleElement()
+                .extracting(window -> window.total().clicks())
+                .isEqualTo(1L);
+
+        shard.deliver(1, new DeltaBatch(1, NOON_MS + 4000, 0, new byte[0]));
+        assertThat(counts().watermarkMs()).isEqualTo(NOON_MS + 4000);
+    }
+
+    @Test
+    void batchesOfAllSourcesShareOneLogEntry() {
+        shard = shard(5, false, LedgerLimits.DEFAULT);
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+        for (int source = 0; source < 5; source++) {
+            DeltaBatch batch = new DeltaBatch(1, NOON_MS + 500, 1, Delta.pack(List.of(CLICK)));
+            answers.add(shard.replica().handle(new DeliverBatches(source, List.of(batch))));
+            shard.loop().run(10);
+        }
+        answers.forEach(answer -> assertThat(answer.resultNow()).isEqualTo(new DeliverBatches.Applied(1)));
+        assertThat(shard.log).hasSize(1);
+    }
+
+    @Test
+    void aLogEntryThatIsRepeatedCountsOnce() {
+        send(NOON_MS + 1, CLICK);
+        shard.append(shard.log.getLast());
+        assertThat(counts().windows().getFirst().total()).isEqualTo(new Amounts(1, 0, BigInteger.valueOf(5000)));
+    }
+
+    @Test
+    void theIntervalGrowsWithTheRateAndMostInARevisionStorm() {
+        assertThat(longestIntervalMs(5, DeltaRows.ON_TIME)).isBetween(1000L, 2000L);
+        assertThat(longestIntervalMs(18_000, DeltaRows.ON_TIME)).isBetween(7000L, 10_000L);
+        assertThat(longestIntervalMs(18_000, DeltaRows.LATE)).isBetween(20_000L, 60_000L);
+    }
+
+    @Test
+    void aCutIsPublishedAtOnce() {
+        shard = shard(1, false, LedgerLimits.DEFAULT);
+        send(cutMs(DAY) - 1, CLICK);
+        assertThat(shard.status().publishes()).isZero();
+        send(cutMs(DAY), CLICK);
+        assertThat(shard.status().watermarkMs()).isEqualTo(cutMs(DAY));
+    }
+
+    @Test
+    void aReadWaitsForAPublishThatIsStillBeingSorted() {
+        shard.loop().holdBackground(true);
+        send(NOON_MS + 1, CLICK);
+        CompletableFuture<?> status = shard.replica().handle(new CountReads.ReadStatus());
+        shard.loop().run(1000);
+        assertThat(status).isNotDone();
+        shard.loop().holdBackground(false);
+        assertThat(((CountReads.Status) shard.await(status)).entries()).isEqualTo(1);
+    }
+
+    @Test
+    void aStalledDiskHoldsBatchesBackAndThenRefusesThem() {
+        shard.loop().holdBackground(true);
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+        for (int number = 1; number <= 20; number++) {
+            DeltaBatch batch = new DeltaBatch(number, NOON_MS + number, number, Delta.pack(List.of(CLICK)));
+            answers.add(shard.replica().handle(new DeliverBatches(0, List.of(batch))));
+            shard.loop().run(100);
+        }
+        assertThat(shard.log.size()).isLessThan(10);
+        assertThat(Refusal.of(answers.getLast().exceptionNow()).code()).isEqualTo(Refusal.Code.OVERLOADED);
+
+        shard.replica().leadershipChanged(false);
+        assertThat(answers).allMatch(CompletableFuture::isDone);
+        assertThat(refusalOf(new DeliverBatches(0, List.of()))).isEqualTo(Refusal.Code.NOT_LEADER);
+    }
+
+    @Test
+    void aPublishNamesWhatItWasSummedFrom() {
+        send(NOON_MS + 10);
+        send(NOON_MS + 20, CLICK);
+        assertThat(shard.call(new EntryReads.ReadPublish(1)).sources())
+                .containsExactly(new Publish.SourceRange(100, 200, NOON_MS + 10, NOON_MS + 20));
+        assertThat(refusalOf(new EntryReads.ReadPublish(2))).isEqualTo(Refusal.Code.NOT_FOUND);
+    }
+
+    @Test
+    void roundingNeverPilesUpAndACreditCancelsItsCharge() {
+        List<Long> due = new ArrayList<>();
+        for (int day = DAY; day < DAY + 4; day++) {
+            send(cutMs(day), CLICK.as(DeltaRows.LATE, day));
+            due.add(closeAndRead(day).amountDue().longValueExact());
+        }
+        assertThat(due).as("0.5, 1, 1.5 and 2 cents so far").containsExactly(0L, 1L, 1L, 0L);
+
+        send(cutMs(DAY + 4));
+        assertThat(shard.call(new Sealing.ClosePeriod(DAY + 4, 0)).invoices()).isZero();
+        assertThat(refusalOf(new InvoiceReads.ReadInvoice(DAY + 4, 1, 17, Page.first(1))))
+                .isEqualTo(Refusal.Code.NOT_FOUND);
+
+        send(cutMs(DAY + 5), new Delta(17, 4211, MINUTE, DAY + 5, DeltaRows.VOID, 4, 20_000));
+        assertThat(closeAndRead(DAY + 5).amountDue()).isEqualTo(-2);
+    }
+
+    @Test
+    void aPeriodClosesOnlyDrainedInOrderAndAsItWasCompared() {
+        send(cutMs(DAY) - 1, CLICK);
+        assertThat(refusalOf(new Sealing.SumPartitions(DAY))).isEqualTo(Refusal.Code.UNAVAILABLE);
+        assertThat(refusalOf(new Sealing.ClosePeriod(DAY, 0))).isEqualTo(Refusal.Code.UNAVAILABLE);
+        send(cutMs(DAY + 1));
+        assertThat(refusalOf(new Sealing.ClosePeriod(DAY + 1, 0))).isEqualTo(Refusal.Code.CONFLICT);
+        assertThat(refusalOf(new InvoiceReads.ListInvoices(DAY, 1, Page.first(1))))
+                .isEqualTo(Refusal.Code.CONFLICT);
+
+        Adjustment one = new Adjustment(17, 4211, MINUTE, new Amounts(1, 0, BigInteger.ONE), "evidence");
+        assertThat(refusalOf(new Sealing.Adjust(DAY, 1, 0, List.of(one, one)))).isEqualTo(Refusal.Code.INVALID);
+        shard.call(new Sealing.Adjust(DAY, 1, 0, List.of(one)));
+        assertThat(refusalOf(new Sealing.ClosePeriod(DAY, 0))).isEqualTo(Refusal.Code.CONFLICT);
+        assertThat(shard.call(new Sealing.ClosePeriod(DAY, 1)).total().costMicros())
+                .isEqualTo(5001);
+    }
+
+    @Test
+    void nothingChangesAClosedPeriod() {
+        send(cutMs(DAY), CLICK);
+        shard.call(new Sealing.ClosePeriod(DAY, 0));
+        Sealing.PartitionSums closed = shard.call(new Sealing.SumPartitions(DAY));
+
+        send(cutMs(DAY + 1), CLICK);
+        shard.call(new Sealing.Adjust(
+                DAY, 1, 0, List.of(new Adjustment(17, 1, MINUTE, new Amounts(1, 0, BigInteger.ONE), ""))));
+        shard.restart();
+        assertThat(shard.call(new Sealing.SumPartitions(DAY))).isEqualTo(closed);
+        assertThat(shard.call(new Sealing.ClosePeriod(DAY + 1, 0)).priorPeriod().clicks())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aStatementThatACheckpointLacksIsWrittenAgain() {
+        send(cutMs(DAY), CLICK);
+        shard.status();
+        shard.loop().holdBackground(true);
+        shard.replica().handle(new Sealing.ClosePeriod(DAY, 0));
+        shard.loop().run(0);
+        shard.restart();
+        assertThat(closeAndRead(DAY).total().clicks()).isEqualTo(1);
+    }
+
+    @Test
+    void filesStayFewAndTicksAloneLetTheLogBeTrimmed() {
+        for (int i = 1; i <= 1000; i++) {
+            send(NOON_MS + i, CLICK);
+        }
+        for (int i = 1; i <= 100; i++) {
+            send(NOON_MS + 1000 + i);
+        }
+        shard.loop().run(0);
+        assertThat(shard.files().list()).hasSize(shard.status().runs()).hasSizeLessThan(16);
+        assertThat(shard.checkpoint.index()).isGreaterThan(shard.log.size() - 20);
+        assertThat(counts().windows().getFirst().revision()).isEqualTo(1000);
+    }
+
+    @Test
+    void aCursorOfAnotherListOrAChangedOneIsRefused() {
+        send(NOON_MS + 1, CLICK, CLICK.as(DeltaRows.LATE, DAY));
+        String cursor = shard.call(new EntryReads.ReadEntries(17, null, TimeRange.ALL, null, Page.first(1)))
+                .nextCursor();
+        for (String bad : List.of("", "x", "1.2.3.4", "1" + cursor, cursor + ".0", "z".repeat(500))) {
+            assertThat(refusalOf(new EntryReads.ReadEntries(17, null, TimeRange.ALL, null, new Page(1, bad))))
+                    .isEqualTo(Refusal.Code.INVALID);
+        }
+        assertThat(refusalOf(new CountReads.ReadTopAds(17, TimeRange.ALL, null, new Page(1, cursor))))
+                .isEqualTo(Refusal.Code.INVALID);
+    }
+
+    @Test
+    void aFlippedBitIsNeverServed() {
+        send(NOON_MS + 1, CLICK);
+        send(NOON_MS + 2, CLICK);
+        shard.loop().run(0);
+        ((MemoryFileStore) shard.files()).bytes(shard.files().list().getFirst())[7] ^= 1;
+        shard.restart();
+        assertThatThrownBy(this::counts).isInstanceOf(DamagedFileException.class);
+    }
+
+    private long longestIntervalMs(int rowsPerTick, int kind) {
+        shard = shard(1, false, LedgerLimits.DEFAULT);
+        batches = 0;
+        long longestMs = 0;
+        for (int tick = 1; tick <= 130; tick++) {
+            int firstAd = tick * rowsPerTick;
+            long nowMs = NOON_MS + tick * 500L;
+            send(
+                    nowMs,
+                    IntStream.range(firstAd, firstAd + rowsPerTick)
+                            .mapToObj(ad -> new Delta(100_000, ad, MINUTE, DAY, kind, 1, 250_000))
+                            .toArray(Delta[]::new));
+            shard.loop().run(500);
+            longestMs = Math.max(longestMs, nowMs + 500 - shard.status().watermarkMs());
+        }
+        return longestMs;
+    }
+
+    private static TestShard shard(int sources, boolean manualClock, LedgerLimits limits) {
+        return new TestShard(TestShard.spec("UTC", NOON_MS, sources, manualClock), limits);
+    }
+
+    private void send(long throughMs, Delta... deltas) {
+        batches++;
+        shard.deliver(0, new DeltaBatch(batches, throughMs, batches * 100, Delta.pack(List.of(deltas))));
+    }
+
+    private long cutMs(int period) {
+        return shard.spec().calendar().cutMs(period);
+    }
+
+    private CountReads.Counts counts() {
+        return shard.call(
+                new CountReads.ReadCounts(17, 4211L, TimeRange.ALL, CountReads.Step.MINUTE, null, Page.first(10)));
+    }
+
+    private InvoiceReads.Invoice closeAndRead(int period) {
+        shard.call(new Sealing.ClosePeriod(period, 0));
+        return shard.call(new InvoiceReads.ReadInvoice(period, 1, 17, Page.first(10)))
+                .invoice();
+    }
+
+    private Refusal.Code refusalOf(Request<?> request) {
+        return catchThrowableOfType(Refusal.class, () -> shard.call(request)).code();
+    }
+}

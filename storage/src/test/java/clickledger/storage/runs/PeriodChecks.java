@@ -1,0 +1,223 @@
+package clickledger.storage.runs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.ExportedRows;
+import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.InvoiceReads.Invoice;
+import clickledger.core.ledger.InvoiceReads.InvoiceWithLines;
+import clickledger.core.ledger.InvoiceReads.Invoices;
+import clickledger.core.ledger.InvoiceReads.Line;
+import clickledger.core.ledger.InvoiceReads.Lines;
+import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.Page;
+import clickledger.core.ledger.Publish;
+import clickledger.core.ledger.Reason;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.store.Row;
+import clickledger.core.model.Partitions;
+import clickledger.core.periods.WindowDigest;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Compares what sealing, invoices and export say about periods, taken in order, with the model. */
+final class PeriodChecks {
+    private final TestShard shard;
+    private final LedgerModel model;
+    private final Map<Long, BigInteger> billedMicros = new HashMap<>();
+    private final Map<Long, BigInteger> askedCents = new HashMap<>();
+    private long nextNumber = 1;
+
+    PeriodChecks(TestShard shard, LedgerModel model) {
+        this.shard = shard;
+        this.model = model;
+    }
+
+    void sums(int period, long adjustments) {
+        List<Sealing.PartitionSum> partitions = new ArrayList<>();
+        LedgerModel.sumBy(billed(period, _ -> true), entry -> Partitions.ofAdvertiser(entry.advertiserId()))
+                .forEach((partition, total) -> partitions.add(new Sealing.PartitionSum(
+                        partition,
+                        total,
+                        digest(billed(period, entry -> Partitions.ofAdvertiser(entry.advertiserId()) == partition)))));
+        assertThat(shard.call(new Sealing.SumPartitions(period)))
+                .isEqualTo(new Sealing.PartitionSums(adjustments, partitions));
+
+        List<Sealing.AdSum> ads = new ArrayList<>();
+        List<Sealing.WindowSum> windows = new ArrayList<>();
+        for (long adId : RandomSource.ADS) {
+            List<LedgerEntry> entries = billed(period, entry -> entry.advertiserId() == 17 && entry.adId() == adId);
+            ads.add(new Sealing.AdSum(17, adId, total(entries), digest(entries)));
+            LedgerModel.sumBy(entries, entry -> (int) (entry.windowStartMs() / 60_000))
+                    .forEach((minute, total) -> windows.add(new Sealing.WindowSum(17, adId, minute, total)));
+        }
+        List<Sealing.Ad> asked =
+                ads.stream().map(ad -> new Sealing.Ad(17, ad.adId())).toList();
+        ads.removeIf(ad -> ad.total().equals(Amounts.ZERO) && ad.digest() == 0);
+        windows.removeIf(window -> window.total().equals(Amounts.ZERO));
+        assertThat(shard.call(new Sealing.SumAds(period, Partitions.ofAdvertiser(17)))
+                        .ads())
+                .isEqualTo(ads);
+        assertThat(shard.call(new Sealing.SumWindows(period, asked)).windows()).isEqualTo(windows);
+    }
+
+    void closed(Sealing.ClosedPeriod closed) {
+        int period = closed.period();
+        List<Line> allLines = new ArrayList<>();
+        List<Invoice> invoices = new ArrayList<>();
+        long firstNumber = nextNumber;
+        for (long advertiserId : RandomSource.ADVERTISERS) {
+            List<Line> lines = lines(period, advertiserId);
+            if (!lines.isEmpty()) {
+                allLines.addAll(lines);
+                invoices.add(nextInvoice(period, advertiserId));
+                assertThat(Pages.all(
+                                3,
+                                page -> shard.call(
+                                        new InvoiceReads.ReadInvoice(period, firstNumber, advertiserId, page)),
+                                InvoiceWithLines::lines,
+                                InvoiceWithLines::nextCursor))
+                        .isEqualTo(lines);
+            }
+        }
+        assertThat(Pages.all(
+                        2,
+                        page -> shard.call(new InvoiceReads.ListInvoices(period, firstNumber, page)),
+                        Invoices::invoices,
+                        Invoices::nextCursor))
+                .isEqualTo(invoices);
+        assertThat(Pages.all(
+                        7,
+                        page -> shard.call(new InvoiceReads.ListLines(period, page)),
+                        Lines::lines,
+                        Lines::nextCursor))
+                .isEqualTo(allLines);
+        List<LedgerEntry> recounts = billed(period, entry -> entry.reason() == Reason.RECOUNT);
+        assertThat(closed)
+                .isEqualTo(new Sealing.ClosedPeriod(
+                        period,
+                        chainHeadFromExport(period),
+                        billed(period, _ -> true).size(),
+                        recounts.size(),
+                        total(billed(period, _ -> true)),
+                        total(billed(period, entry -> servicePeriod(entry) < period)),
+                        total(recounts),
+                        invoices.size()));
+    }
+
+    private List<Line> lines(int period, long advertiserId) {
+        List<Line> lines = new ArrayList<>();
+        for (long adId : RandomSource.ADS) {
+            LedgerModel.sumBy(
+                            billed(period, entry -> entry.advertiserId() == advertiserId && entry.adId() == adId),
+                            this::servicePeriod)
+                    .forEach((servicePeriod, total) -> lines.add(new Line(advertiserId, adId, servicePeriod, total)));
+        }
+        lines.removeIf(line -> line.total().equals(Amounts.ZERO));
+        return lines;
+    }
+
+    private Invoice nextInvoice(int period, long advertiserId) {
+        Amounts total = total(billed(period, entry -> entry.advertiserId() == advertiserId));
+        BigInteger prior = billedMicros.getOrDefault(advertiserId, BigInteger.ZERO);
+        BigInteger soFar = billedMicros.merge(advertiserId, total.costMicros(), BigInteger::add);
+        BigInteger due = new BigDecimal(soFar)
+                .divide(BigDecimal.valueOf(10_000), 0, RoundingMode.HALF_EVEN)
+                .toBigInteger()
+                .subtract(askedCents.getOrDefault(advertiserId, BigInteger.ZERO));
+        askedCents.merge(advertiserId, due, BigInteger::add);
+        BigInteger rounding = due.multiply(BigInteger.valueOf(10_000)).subtract(total.costMicros());
+        return new Invoice(nextNumber++, advertiserId, period, total, due, rounding, prior);
+    }
+
+    /** Follows docs/internals/ledger.md, as an offline verifier would. */
+    private String chainHeadFromExport(int period) {
+        Map<Long, List<byte[]>> byPublish = new HashMap<>();
+        String cursor = null;
+        do {
+            Sealing.ExportedEntries page = shard.call(new Sealing.ExportEntries(period, new Page(50, cursor)));
+            for (ExportedRows rows = new ExportedRows(page.rows()); rows.next(); ) {
+                Row row = rows.row();
+                ByteBuffer bytes = ByteBuffer.allocate(53)
+                        .putLong(row.advertiserId)
+                        .putLong(row.adId)
+                        .putInt(row.minute);
+                bytes.put((byte) row.reason)
+                        .putLong(row.clicks)
+                        .putLong(row.voided)
+                        .putLong(row.costHigh)
+                        .putLong(row.costLow);
+                byPublish.computeIfAbsent(row.publish, _ -> new ArrayList<>()).add(bytes.array());
+            }
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        byte[] head = new byte[32];
+        for (Publish publish : Pages.all(
+                4,
+                page -> shard.call(new Sealing.ExportChain(period, page)),
+                Sealing.ExportedChain::publishes,
+                Sealing.ExportedChain::nextCursor)) {
+            MessageDigest digest = sha256();
+            digest.update(head);
+            digest.update(ByteBuffer.allocate(28)
+                    .putInt(period)
+                    .putLong(publish.number())
+                    .putLong(publish.watermarkMs())
+                    .putLong(publish.recordedAtMs())
+                    .array());
+            List<byte[]> entries = byPublish.remove(publish.number());
+            entries.forEach(digest::update);
+            head = digest.digest();
+            assertThat(publish.links())
+                    .contains(new Publish.Link(
+                            period, entries.size(), HexFormat.of().formatHex(head)));
+        }
+        assertThat(byPublish).isEmpty();
+        return HexFormat.of().formatHex(head);
+    }
+
+    private List<LedgerEntry> billed(int period, Predicate<LedgerEntry> wanted) {
+        return model.entries.stream()
+                .filter(entry -> entry.billingPeriod() == period && wanted.test(entry))
+                .toList();
+    }
+
+    private int servicePeriod(LedgerEntry entry) {
+        return shard.spec().calendar().periodOf(entry.windowStartMs());
+    }
+
+    private static Amounts total(List<LedgerEntry> entries) {
+        return entries.stream().map(LedgerEntry::delta).reduce(Amounts.ZERO, Amounts::plus);
+    }
+
+    private static long digest(List<LedgerEntry> entries) {
+        return entries.stream()
+                .mapToLong(entry -> WindowDigest.of(
+                        entry.advertiserId(),
+                        entry.adId(),
+                        entry.windowStartMs(),
+                        entry.delta().clicks(),
+                        entry.delta().voided(),
+                        entry.delta().costMicros().longValue()))
+                .sum();
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package clickledger.storage.runs;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.io.Wire;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
+import clickledger.testkit.ManualLoop;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** One ledger replica that leads alone, with a log and a checkpoint that outlive its crashes. */
+final class TestShard implements ReplicaContext {
+    static final long GRACE_MS = 22_500_000;
+
+    final List<byte[]> log = new ArrayList<>();
+    private final ClusterSpec spec;
+    private final LedgerLimits limits;
+    private final FileStore files;
+    private ManualLoop loop;
+    private Replica replica;
+    Checkpoint checkpoint;
+
+    TestShard(ClusterSpec spec, LedgerLimits limits) {
+        this(spec, limits, new MemoryFileStore());
+    }
+
+    TestShard(ClusterSpec spec, LedgerLimits limits, FileStore files) {
+        this.spec = spec;
+        this.limits = limits;
+        this.files = files;
+        restart();
+    }
+
+    static ClusterSpec spec(String zone, long createdAtMs, int sources, boolean manualClock) {
+        BillingCalendar calendar = BillingCalendar.of(ZoneId.of(zone), GRACE_MS, createdAtMs);
+        return new ClusterSpec(
+                "test", createdAtMs, manualClock, calendar, "USD", 2, sources, 1, ClusterSpec.Salting.HOT, 1, 1000);
+    }
+
+    /** Drops all unfinished work, and starts again from the checkpoint and the log. */
+    void restart() {
+        loop = new ManualLoop();
+        replica = LedgerReplica.factory(PackedRunStore::new, limits).open(this, checkpoint);
+        for (int index = checkpoint == null ? 1 : (int) checkpoint.index() + 1; index <= log.size(); index++) {
+            replica.apply(index, log.get(index - 1));
+        }
+        replica.leadershipChanged(true);
+    }
+
+    Replica replica() {
+        return replica;
+    }
+
+    Object append(byte[] entry) {
+        log.add(entry);
+        return replica.apply(log.size(), entry);
+    }
+
+    /** Waits for the answer, and passes it through the wire format. */
+    @SuppressWarnings("unchecked")
+    <R> R call(Request<R> request) {
+        Object answer = await(replica.handle(request));
+        return (R) Wire.decode(Wire.encode(answer), answer.getClass());
+    }
+
+    <T> T await(CompletableFuture<T> answer) {
+        for (int waitedMs = 0; !answer.isDone() && waitedMs < 60_000; waitedMs += 10) {
+            loop.run(waitedMs == 0 ? 0 : 10);
+        }
+        if (answer.isCompletedExceptionally()) {
+            Throwable failure = Refusal.unwrap(answer.exceptionNow());
+            throw failure instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(failure);
+        }
+        return answer.resultNow();
+    }
+
+    long deliver(int source, DeltaBatch... batches) {
+        return call(new DeliverBatches(source, List.of(batches))).number();
+    }
+
+    CountReads.Status status() {
+        return call(new CountReads.ReadStatus());
+    }
+
+    @Override
+    public ShardId shard() {
+        return ShardId.ledger(0);
+    }
+
+    @Override
+    public int node() {
+        return 1;
+    }
+
+    @Override
+    public ClusterSpec spec() {
+        return spec;
+    }
+
+    @Override
+    public ManualLoop loop() {
+        return loop;
+    }
+
+    @Override
+    public FileStore files() {
+        return files;
+    }
+
+    @Override
+    public CompletableFuture<Object> propose(byte[] entry) {
+        CompletableFuture<Object> result = new CompletableFuture<>();
+        loop.execute(() -> result.complete(append(entry)));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Done> readBarrier() {
+        return CompletableFuture.completedFuture(Done.DONE);
+    }
+
+    @Override
+    public CompletableFuture<Done> save(Checkpoint saved) {
+        return loop.background(() -> {
+            checkpoint = saved;
+            return Done.DONE;
+        });
+    }
+
+    @Override
+    public List<Integer> voters() {
+        return List.of(1);
+    }
+
+    @Override
+    public boolean diskLow() {
+        return false;
+    }
+
+    @Override
+    public Shards shards() {
+        throw new AssertionError("a ledger shard calls no other shard");
+    }
+
+    @Override
+    public CompletableFuture<Done> fetch(int node, FileRef file) {
+        throw new AssertionError("a ledger replica writes all its files itself");
+    }
+
+    @Override
+    public OptionalLong trustedNowMs() {
+        throw new AssertionError("a ledger shard takes its time from its sources");
+    }
+}
