@@ -112,8 +112,8 @@ public final class LedgerBenchmark {
         long adId = adOf(rank);
         boolean late = random.nextInt(20) == 0;
         if (traffic == Traffic.HUGE_IDS) {
-            advertiserId = advertiserId * 0x9E3779B97F4A7C15L >>> 1;
-            adId = adId * 0x9E3779B97F4A7C15L >>> 1;
+            advertiserId = (advertiserId * 0x9E3779B97F4A7C15L) >>> 1;
+            adId = (adId * 0x9E3779B97F4A7C15L) >>> 1;
         } else if (traffic == Traffic.ONE_WIDE_ADVERTISER && random.nextBoolean()) {
             advertiserId = WIDE;
             adId = adOf(1 + random.nextInt(WIDE_ADS));
