@@ -68,8 +68,7 @@ final class LedgerModel {
         return entries.stream().filter(wanted).sorted(KEY_ORDER).toList();
     }
 
-    static <K extends Comparable<K>> TreeMap<K, Amounts> sumBy(
-            List<LedgerEntry> entries, Function<LedgerEntry, K> key) {
+    static <K extends Comparable<K>> Map<K, Amounts> sumBy(List<LedgerEntry> entries, Function<LedgerEntry, K> key) {
         TreeMap<K, Amounts> sums = new TreeMap<>();
         entries.forEach(entry -> sums.merge(key.apply(entry), entry.delta(), Amounts::plus));
         return sums;
