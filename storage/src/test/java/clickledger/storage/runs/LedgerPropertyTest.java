@@ -157,7 +157,7 @@ class LedgerPropertyTest {
                 ? null
                 : model.watermarks.get(random.nextInt(model.watermarks.size())) - random.nextInt(2);
         ReadChecks checks = new ReadChecks(shard, model, advertiserId, range, random.nextInt(8) == 0 ? 4 : 500);
-        checks.counts(adId, CountReads.Step.values()[random.nextInt(3)], asOfMs);
+        checks.counts(adId, List.of(CountReads.Step.values()).get(random.nextInt(3)), asOfMs);
         checks.topAds(asOfMs);
         checks.entries(adId, random.nextBoolean() ? null : openPeriod - random.nextInt(2));
     }
