@@ -1,11 +1,11 @@
 package clickledger.core.clicks;
 
-import clickledger.core.io.ByteWriter;
 import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,8 +21,6 @@ import java.util.function.Consumer;
 final class Proposer {
     static final long TICK_MS = 500;
 
-    private static final long LINGER_MS = 8;
-
     /** A single request may be larger, and then goes alone. */
     private static final int MAX_JOINED_BYTES = 2 << 20;
 
@@ -30,25 +28,28 @@ final class Proposer {
     private final Loop loop;
     private final Outbox outbox;
     private final Consumer<Pending.Verdicts> lookAgain;
+    private final Linger linger;
     private final ArrayDeque<Pending> queue = new ArrayDeque<>();
 
     private boolean stopped;
     private boolean inFlight;
     private boolean lingering;
     private boolean tickDue;
-    private long nextProposalMs;
+    private long queuedBytes;
 
     Proposer(ReplicaContext context, Outbox outbox, Consumer<Pending.Verdicts> lookAgain) {
         this.context = context;
         this.outbox = outbox;
         this.lookAgain = lookAgain;
         loop = context.loop();
-        nextProposalMs = loop.elapsedMs();
+        linger = new Linger(loop.elapsedMs());
         loop.execute(this::tick);
     }
 
     void add(Pending pending) {
         queue.add(pending);
+        queuedBytes += pending.bytes();
+        linger.arrived(loop.elapsedMs());
         if (stopped) {
             stop();
         } else {
@@ -74,7 +75,7 @@ final class Proposer {
         if (stopped || inFlight || lingering || (queue.isEmpty() && !tickDue)) {
             return;
         }
-        long waitMs = nextProposalMs - loop.elapsedMs();
+        long waitMs = linger.dueMs(queuedBytes) - loop.elapsedMs();
         if (waitMs > 0) {
             lingering = true;
             loop.schedule(waitMs, () -> {
@@ -94,7 +95,7 @@ final class Proposer {
 
     private List<Pending> take() {
         List<Pending> taken = new ArrayList<>();
-        for (int bytes = 0; !queue.isEmpty(); taken.add(queue.removeFirst())) {
+        for (int bytes = 0; !queue.isEmpty(); taken.add(dequeue())) {
             bytes += queue.getFirst().bytes();
             if (bytes > MAX_JOINED_BYTES && !taken.isEmpty()) {
                 break;
@@ -103,11 +104,16 @@ final class Proposer {
         return taken;
     }
 
+    private Pending dequeue() {
+        queuedBytes -= queue.getFirst().bytes();
+        return queue.removeFirst();
+    }
+
     private void propose(List<Pending> taken, long clockMs) {
         byte[] entry = LogEntry.of(join(taken, clockMs)).encode();
         inFlight = true;
         tickDue = false;
-        nextProposalMs = loop.elapsedMs() + LINGER_MS;
+        linger.proposed(loop.elapsedMs());
         loop.orStop(context.propose(entry).handle((outcome, failure) -> {
             inFlight = false;
             if (failure == null) {
@@ -121,14 +127,16 @@ final class Proposer {
     }
 
     private Writes join(List<Pending> taken, long clockMs) {
-        ByteWriter attempts =
-                new ByteWriter(taken.stream().mapToInt(Pending::bytes).sum());
+        ByteBuffer attempts = ByteBuffer.allocate(taken.stream()
+                .filter(Pending.Attempts.class::isInstance)
+                .mapToInt(Pending::bytes)
+                .sum());
         List<Writes.VerdictGroup> verdicts = new ArrayList<>();
         long stampMs = clockMs;
         boolean tick = tickDue;
         for (Pending pending : taken) {
             switch (pending) {
-                case Pending.Attempts some -> attempts.write(some.request().rows(), 0, some.bytes());
+                case Pending.Attempts some -> attempts.put(some.request().rows());
                 case Pending.Verdicts some -> verdicts.add(some.group());
                 case Pending.Advance advance -> {
                     stampMs = Math.max(stampMs, advance.nowMs());
@@ -136,7 +144,7 @@ final class Proposer {
                 }
             }
         }
-        return new Writes(stampMs, tick, attempts.toArray(), verdicts, tick ? outbox.acknowledged() : new long[0]);
+        return new Writes(stampMs, tick, attempts.array(), verdicts, tick ? outbox.acknowledged() : new long[0]);
     }
 
     private void answer(List<Pending> taken, Writes.Outcome outcome) {
@@ -165,7 +173,7 @@ final class Proposer {
 
     private void refuseQueued(String why) {
         while (!queue.isEmpty()) {
-            queue.removeFirst().answer().completeExceptionally(new Refusal(Refusal.Code.NOT_LEADER, why));
+            dequeue().answer().completeExceptionally(new Refusal(Refusal.Code.NOT_LEADER, why));
         }
     }
 }

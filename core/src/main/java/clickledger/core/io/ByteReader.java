@@ -25,6 +25,18 @@ public final class ByteReader {
     }
 
     public long readUnsigned() {
+        if (position <= bytes.length - Long.BYTES) {
+            long word = Varints.wordAt(bytes, position);
+            int length = Varints.lengthIn(word);
+            if (length <= Long.BYTES) {
+                position += length;
+                return Varints.valueIn(word);
+            }
+        }
+        return readByteByByte();
+    }
+
+    private long readByteByByte() {
         int at = position;
         long value = 0;
         for (int shift = 0; ; shift += 7) {

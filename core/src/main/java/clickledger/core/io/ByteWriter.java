@@ -27,6 +27,14 @@ public final class ByteWriter {
     /** Seven bits a byte, lowest first. A negative value takes ten bytes; see {@link #writeSigned}. */
     public void writeUnsigned(long value) {
         reserve(MAX_VARLONG_BYTES);
+        if (Varints.fitsInWord(value)) {
+            size += Varints.put(bytes, size, value);
+        } else {
+            writeByteByByte(value);
+        }
+    }
+
+    private void writeByteByByte(long value) {
         byte[] into = bytes;
         int at = size;
         long rest = value;

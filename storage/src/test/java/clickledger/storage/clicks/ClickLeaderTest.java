@@ -47,6 +47,20 @@ class ClickLeaderTest {
     }
 
     @Test
+    void aSteadyTrickleTakesFewerEntriesThanOneClientThatWaitsForEachAnswer() {
+        for (int ms = 0; ms < 1000; ms += 4) {
+            shard.send(oneClick);
+            shard.loop().run(4);
+        }
+        int trickleEntries = shard.log.size();
+        while (shard.loop().elapsedMs() < 2000) {
+            shard.call(oneClick);
+        }
+        assertThat(trickleEntries).isBetween(35, 45);
+        assertThat(shard.log.size() - trickleEntries).isGreaterThan(90);
+    }
+
+    @Test
     void aStampNeverGoesBackWithTheClock() {
         shard.wallClockMs = OptionalLong.of(START_MS + 5000);
         shard.call(oneClick);
