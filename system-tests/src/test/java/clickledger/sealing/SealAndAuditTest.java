@@ -8,13 +8,13 @@ import static org.awaitility.Awaitility.await;
 
 import clickledger.cli.Main;
 import clickledger.cli.api.ClusterOptions;
-import clickledger.cli.load.ScratchCluster;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.commands.Ports;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.recount.Database;
@@ -214,11 +214,7 @@ class SealAndAuditTest {
 
     private static void start() throws IOException {
         LocalCluster cluster = LocalCluster.create(
-                folder.resolve("cluster"),
-                3,
-                ScratchCluster.freePort(3),
-                NOON,
-                Map.of("billing.zone", "America/New_York"));
+                folder.resolve("cluster"), 3, Ports.free(), NOON, Map.of("billing.zone", "America/New_York"));
         for (LocalNode node : cluster.nodes()) {
             NODES.add(Node.start(
                     NodeConfig.read(node.configDir()),

@@ -91,8 +91,8 @@ record BenchResult(
                 report.clicks(),
                 diskBytes == 0 ? null : rounded((double) diskBytes / report.clicks()),
                 usage.peakMemoryBytes(),
-                report.sealSeconds(),
-                recoverySeconds,
+                report.sealSeconds() == null ? null : rounded(report.sealSeconds()),
+                recoverySeconds == null ? null : rounded(recoverySeconds),
                 usage.stoppedForDisk());
     }
 

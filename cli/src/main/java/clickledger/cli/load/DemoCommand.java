@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ public final class DemoCommand implements Callable<Integer> {
     private static final double SCALE = 0.001;
     private static final int REQUEST_SIZE = 500;
     private static final int NODES = 3;
+    private static final int FEW_CORES = 4;
     private static final int VICTIM = 2;
     private static final Duration KILLED_AT = Duration.ofHours(10);
     private static final Duration RESTARTED_AT = Duration.ofHours(14);
@@ -51,7 +53,7 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Instant midnight = DAY.atStartOfDay(ZoneOffset.UTC).toInstant();
-        try (ScratchCluster scratch = new ScratchCluster(place, NODES, midnight, Map.of(), Launch.PLAIN)) {
+        try (ScratchCluster scratch = new ScratchCluster(place, NODES, midnight, Map.of(), launch())) {
             output.progress("starting %d nodes", NODES);
             LocalCluster cluster = scratch.start();
             ClusterOptions address = ClusterOptions.of(cluster.directory());
@@ -80,6 +82,13 @@ public final class DemoCommand implements Callable<Integer> {
             scratch.succeeded();
         }
         return 0;
+    }
+
+    /** On a small machine, three optimizing compilers cost more in these few minutes than they save. */
+    private static Launch launch() {
+        return Runtime.getRuntime().availableProcessors() > FEW_CORES
+                ? Launch.PLAIN
+                : new Launch(List.of(), List.of("-XX:TieredStopAtLevel=1"), Launch.PLAIN.mainClass());
     }
 
     private void print(Result result) {

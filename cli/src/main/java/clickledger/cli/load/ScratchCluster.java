@@ -4,23 +4,18 @@ import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A local cluster that lives as long as one command, Ctrl-C included, unless it is to be kept. */
-public final class ScratchCluster implements AutoCloseable {
+final class ScratchCluster implements AutoCloseable {
     private static final int FIRST_PORT = 7400;
-    private static final int PORT_BLOCK = 100;
-    private static final int LAST_PORT = 9900;
 
     private final LocalCluster cluster;
     private final Launch launch;
@@ -44,7 +39,7 @@ public final class ScratchCluster implements AutoCloseable {
     ScratchCluster(
             Options options, int nodes, @Nullable Instant manualClock, Map<String, String> settings, Launch launch)
             throws IOException {
-        int port = options.port == null ? freePort(nodes) : options.port;
+        int port = options.port == null ? LocalCluster.freePort(FIRST_PORT, nodes) : options.port;
         Path directory = Files.createTempDirectory(Files.createDirectories(options.parent), "clickledger-");
         this.cluster = LocalCluster.create(directory, nodes, port, manualClock, settings);
         this.launch = launch;
@@ -106,24 +101,6 @@ public final class ScratchCluster implements AutoCloseable {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    /** A first port from which a local cluster of this size finds its ports free. */
-    public static int freePort(int nodes) throws IOException {
-        return IntStream.iterate(FIRST_PORT, port -> port <= LAST_PORT, port -> port + PORT_BLOCK)
-                .filter(port -> IntStream.rangeClosed(1, nodes)
-                        .allMatch(id ->
-                                isFree(LocalCluster.httpPort(port, id)) && isFree(LocalCluster.peerPort(port, id))))
-                .findFirst()
-                .orElseThrow(() -> new IOException("no free ports from " + FIRST_PORT + "; give --port"));
-    }
-
-    private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException _) {
-            return false;
         }
     }
 }

@@ -9,7 +9,9 @@ import clickledger.cluster.config.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.Proxy;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,6 +100,23 @@ public final class LocalCluster {
 
     public static int peerPort(int port, int id) {
         return httpPort(port, id) + NodeAddress.PEER_PORT_OFFSET;
+    }
+
+    /** The first of {@code from}, {@code from + 100} and so on where a cluster of this size finds its ports free. */
+    public static int freePort(int from, int nodes) throws IOException {
+        return IntStream.iterate(from, port -> peerPort(port, nodes) <= 0xFFFF, port -> port + 100)
+                .filter(port -> IntStream.rangeClosed(1, nodes)
+                        .allMatch(id -> isFree(httpPort(port, id)) && isFree(peerPort(port, id))))
+                .findFirst()
+                .orElseThrow(() -> new IOException("there are no free ports from " + from));
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     public Path directory() {

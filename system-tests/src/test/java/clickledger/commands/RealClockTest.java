@@ -1,0 +1,134 @@
+package clickledger.commands;
+
+import static clickledger.commands.Ran.clickledger;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.local.LocalCluster;
+import clickledger.client.Click;
+import clickledger.client.ClickLedgerClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The generator, and the senders in the documentation, on one shared cluster. Each test has its own advertisers. */
+class RealClockTest {
+    private static final String SMALL = " --json --scale 0.0002 --rate 1000 --duration 3s";
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        clickledger("local up --port", Ports.free(), "--dir", directory).succeeded();
+        cluster = LocalCluster.open(directory);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.kill();
+    }
+
+    @Test
+    void aReplayIsAllDuplicatesAndChangesNothing() {
+        String options = "--seed 2 --ids long --times rfc3339 --voided 0.2 --huge-advertiser 0.3 --idle-shard 1";
+        JsonNode first = load(options + " --reads 20").succeeded().lastLineAsJson();
+        JsonNode again = load(options + " --start " + first.get("start").asString())
+                .succeeded()
+                .lastLineAsJson();
+
+        assertThat(first.at("/check/counted/voided").asLong()).isPositive();
+        assertThat(first.at("/phases/0/freshness/count").asLong()).isPositive();
+        assertThat(first.at("/phases/0/reads/count").asLong()).isPositive();
+        assertThat(again.at("/confirmed/duplicates").asLong()).isEqualTo(3000);
+        assertThat(again.at("/check/counted")).isEqualTo(first.at("/check/counted"));
+    }
+
+    @Test
+    void partsTogetherSendTheWholeStream() {
+        String options = "--seed 3 --parts 2 --start " + Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        CompletableFuture<Ran> second = CompletableFuture.supplyAsync(() -> load(options + " --part 2"));
+        JsonNode first = load(options + " --part 1").succeeded().lastLineAsJson();
+
+        assertThat(List.of(first, second.join().succeeded().lastLineAsJson()))
+                .allMatch(part -> part.at("/confirmed/attempts").asLong() == 1500);
+        assertThat(first.at("/check/counted/clicks").asLong()).isGreaterThan(2800);
+    }
+
+    @Test
+    void oneClickTooManyFailsTheRunEvenIfItIsFree() throws IOException {
+        try (ClickLedgerClient client =
+                ClusterOptions.of(cluster.directory()).client().open()) {
+            client.submit(new Click("stray", 3_000_070, 70, Instant.now(), 0, null));
+        }
+        Ran run = load("--seed 4");
+
+        assertThat(run.exitCode()).isNotZero();
+        assertThat(run.err()).contains("the totals are not exact: advertiser 3000070");
+    }
+
+    @Test
+    void benchMeasuresTheProcessesThatItIsGiven() {
+        long pid = cluster.node(1).process().orElseThrow().pid();
+        JsonNode result = clickledger(
+                        "bench --seed 5 --warm-up 1s --pids " + pid + SMALL,
+                        "--dir",
+                        cluster.directory(),
+                        "--data",
+                        cluster.node(1).dataDir())
+                .succeeded()
+                .lastLineAsJson();
+
+        assertThat(result.get("exact").asBoolean()).isTrue();
+        assertThat(result.at("/server_cores/0").asDouble()).isPositive();
+        assertThat(result.get("disk_bytes_per_click").asDouble()).isPositive();
+    }
+
+    @Test
+    void theDocumentedCurlCommandIsAccepted(@TempDir Path directory) throws Exception {
+        assertThat(runExample("sh", directory.resolve("send.sh"), "sh")).containsPattern("\"accepted\": ?1");
+    }
+
+    @Test
+    void theDocumentedPythonSenderIsAccepted(@TempDir Path directory) throws Exception {
+        assertThat(runExample("python", directory.resolve("send.py"), "python3"))
+                .contains("rejected: []");
+    }
+
+    @Test
+    void theDocumentedJavaSenderIsAccepted(@TempDir Path directory) throws Exception {
+        String java = System.getProperty("java.home") + "/bin/java";
+        assertThat(runExample("java", directory.resolve("Send.java"), java)).contains("confirmed: true");
+    }
+
+    private static Ran load(String options) {
+        return clickledger("load " + options + SMALL, "--dir", cluster.directory());
+    }
+
+    private static String runExample(String language, Path file, String interpreter) throws Exception {
+        Matcher example = Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
+                .matcher(Files.readString(Path.of("../docs/client.md")));
+        assertThat(example.find()).isTrue();
+        Files.writeString(file, example.group(1));
+        ProcessBuilder builder = new ProcessBuilder(interpreter, file.toString()).redirectErrorStream(true);
+        builder.environment().put("CLICKLEDGER_URL", cluster.urls().getFirst());
+        builder.environment().put("CLICKLEDGER_TOKEN", cluster.token());
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("no_proxy", "127.0.0.1");
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+        return output;
+    }
+}
