@@ -54,8 +54,8 @@ trust and no second format.
 
 ## Results, and the miss
 
-Memory (3.7–4.1 bytes an id in the table, and 0.13 in directories), disk (39.4 and 6.4) and restart (7.2 s) are at or near their
-targets. **Time is not: 830–900 ns an attempt at 200 million ids, against 150.** The machine's load average was 40 to 65 on 32
+Memory (3.7–4.1 bytes an id in the table, and 0.13 in directories), disk (39.4 and 6.4) and restart (7.2–7.6 s) are at or near their
+targets. **Time is not: 810–1,020 ns an attempt at 200 million ids, against 150.** The machine's load average was 40 to 65 on 32
 cores. At a load of 10 to 18, and up to 100 million ids, it was 530–890 ns, and the trial program took 220. We never had a quiet machine.
 
 A profile at 100 million ids, in ns an attempt: table growth 110, cache misses of the probes 105, packing the row 105, writing
