@@ -54,7 +54,7 @@ final class PackedRun implements Run {
     public void sum(Selection selection, Grouping grouping, Consumer<Row> into) {
         boolean byAd = grouping == Grouping.BY_AD;
         boolean allAds = selection.adId() == Selection.ALL_ADS;
-        boolean wholeRun = summary.lastPublish() <= selection.throughPublish();
+        boolean wholeRun = selection.hasPublish(summary.firstPublish()) && selection.hasPublish(summary.lastPublish());
         RowCursor rollUp = file.table(byAd ? AD_HOURS : allAds ? ADVERTISER_MINUTES : AD_MINUTES);
         RowCursor entries = entries();
         int hour = Math.max(selection.firstHour(), Row.hourOf(summary.firstMinute()));
@@ -85,7 +85,7 @@ final class PackedRun implements Run {
                 break;
             }
             found = true;
-            if (selection.hasMinute(row.minute) && row.publish <= selection.throughPublish()) {
+            if (selection.hasMinute(row.minute) && selection.hasPublish(row.publish)) {
                 into.accept(row);
             }
         }

@@ -166,9 +166,14 @@ public final class LedgerBenchmark {
                 2000,
                 () -> new ReadCounts(WIDE, adOf(1 + random.nextInt(WIDE_ADS)), day, Step.MINUTE, null, all));
         time("wide: counts, day", 1000, () -> new ReadCounts(WIDE, null, day, Step.MINUTE, null, all));
-        time("wide: top ads, day", 20, () -> new ReadTopAds(WIDE, day, null, ten));
+        time("wide: top ads, day, again", 200, () -> new ReadTopAds(WIDE, day, null, ten));
         time("wide: top ads, day, after a publish", 20, () -> afterPublish(new ReadTopAds(WIDE, day, null, ten)));
-        time("wide: top ads, any 24 h", 20, () -> {
+        time(
+                "wide: top ads, new whole hours",
+                10,
+                () -> new ReadTopAds(
+                        WIDE, new TimeRange(START_MS - HOUR_MS * (1 + random.nextInt(100_000)), nowMs), null, ten));
+        time("wide: top ads, any 24 h", 10, () -> {
             long fromMs = START_MS + random.nextLong(HOUR_MS);
             return new ReadTopAds(WIDE, new TimeRange(fromMs, fromMs + 24 * HOUR_MS), null, ten);
         });

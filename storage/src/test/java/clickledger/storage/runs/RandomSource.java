@@ -20,6 +20,8 @@ final class RandomSource {
     private final ClusterSpec spec;
     private final Random random;
     private long throughMs;
+    /** Whether the present batch has only ids that the sort can pack into one word. */
+    private boolean smallIds;
 
     RandomSource(ClusterSpec spec, Random random) {
         this.spec = spec;
@@ -30,6 +32,7 @@ final class RandomSource {
     /** Closes a batch whose changes are stamped at the end of the one before it. */
     List<Delta> nextBatch(long nowMs) {
         int rows = random.nextInt(12) == 0 ? 900 : random.nextInt(3) * random.nextInt(15);
+        smallIds = random.nextInt(4) > 0;
         List<Delta> deltas = new ArrayList<>();
         for (int i = 0; i < rows; i++) {
             int choice = random.nextInt(10);
@@ -52,9 +55,10 @@ final class RandomSource {
         int minute = (int) (throughMs / 60_000)
                 - (late ? random.nextInt(random.nextBoolean() ? 70 : 1440) : random.nextInt(2));
         boolean hot = random.nextBoolean();
+        int idChoices = smallIds ? 4 : Integer.MAX_VALUE;
         return new Delta(
-                hot ? 17 : ADVERTISERS[random.nextInt(ADVERTISERS.length)],
-                hot ? 4211 : ADS[random.nextInt(ADS.length)],
+                hot ? 17 : ADVERTISERS[random.nextInt(Math.min(idChoices, ADVERTISERS.length))],
+                hot ? 4211 : ADS[random.nextInt(Math.min(idChoices, ADS.length))],
                 minute,
                 billingPeriod(minute),
                 late ? DeltaRows.LATE : DeltaRows.ON_TIME,

@@ -28,7 +28,7 @@ class RollUpTest {
             for (int i = 0; i < 2000; i++) {
                 int minute = FIRST_MINUTE + (random.nextInt(50) == 0 ? random.nextInt(300) : 120 + random.nextInt(100));
                 long advertiserId = random.nextInt(3) == 0 ? 1 + random.nextInt(40) : 17;
-                long adId = random.nextInt(4) == 0 ? 500 : 1 + random.nextInt(1000);
+                long adId = random.nextInt(4) == 0 ? 500 : 1 + random.nextInt(3000);
                 deltas.add(new Delta(
                         advertiserId,
                         adId,
@@ -41,6 +41,10 @@ class RollUpTest {
             shard.deliver(0, new DeltaBatch(publish, START_MS + publish, publish, Delta.pack(deltas)));
             model.pending.addAll(deltas);
             model.publish(START_MS + publish, START_MS + publish);
+            // The same question after each publish, and after some merges, is answered from the ranking before.
+            if (publish % 5 != 0) {
+                new ReadChecks(shard, model, 17, new TimeRange(0, START_MS), 1500).topAds(null);
+            }
             if (publish % 11 == 0 || publish == 43) {
                 checkReads(shard, model, random, START_MS + random.nextInt(publish));
             }

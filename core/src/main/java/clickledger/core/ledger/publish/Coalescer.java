@@ -14,42 +14,51 @@ final class Coalescer {
     private final Row onTime = new Row();
     private final Row late = new Row();
     private final Row verdicts = new Row();
-    private final SortedDeltas deltas;
     private final Consumer<Row> entries;
+    private long advertiserId;
+    private long adId;
+    private int minute;
+    private int period;
 
-    Coalescer(SortedDeltas deltas, Consumer<Row> entries) {
-        this.deltas = deltas;
+    Coalescer(Consumer<Row> entries) {
         this.entries = entries;
     }
 
-    void run() {
-        for (int place = 0; place < deltas.size(); place++) {
-            int row = deltas.row(place);
-            add(row);
-            if (place + 1 == deltas.size() || !deltas.sameWindowAndPeriod(row, deltas.row(place + 1))) {
-                boolean credits = verdicts.voided > 0 || (verdicts.voided == 0 && verdicts.costHigh < 0);
-                emit(onTime, Reason.ON_TIME, row);
-                emit(late, Reason.LATE, row);
-                emit(verdicts, credits ? Reason.FRAUD : Reason.REINSTATED, row);
+    void run(SortedDeltas deltas) {
+        while (deltas.next()) {
+            if (deltas.adId() != adId
+                    || deltas.minute() != minute
+                    || deltas.period() != period
+                    || deltas.advertiserId() != advertiserId) {
+                emitAll();
+                advertiserId = deltas.advertiserId();
+                adId = deltas.adId();
+                minute = deltas.minute();
+                period = deltas.period();
             }
+            int kind = deltas.kind();
+            long sign = kind == DeltaRows.VOID ? -1 : 1;
+            Row sum = kind == DeltaRows.ON_TIME ? onTime : kind == DeltaRows.LATE ? late : verdicts;
+            sum.clicks += sign * deltas.count();
+            sum.addCost(sign * deltas.costMicros());
         }
+        emitAll();
     }
 
-    private void add(int row) {
-        int kind = deltas.kind(row);
-        long sign = kind == DeltaRows.VOID ? -1 : 1;
-        Row sum = kind == DeltaRows.ON_TIME ? onTime : kind == DeltaRows.LATE ? late : verdicts;
-        sum.clicks += sign * deltas.count(row);
-        sum.addCost(sign * deltas.costMicros(row));
+    private void emitAll() {
         verdicts.voided = -verdicts.clicks;
+        boolean credits = verdicts.voided > 0 || (verdicts.voided == 0 && verdicts.costHigh < 0);
+        emit(onTime, Reason.ON_TIME);
+        emit(late, Reason.LATE);
+        emit(verdicts, credits ? Reason.FRAUD : Reason.REINSTATED);
     }
 
-    private void emit(Row entry, Reason reason, int row) {
+    private void emit(Row entry, Reason reason) {
         if (entry.hasNoAmounts()) {
             return;
         }
-        entry.setWindow(deltas.advertiserId(row), deltas.adId(row), deltas.minute(row));
-        entry.period = deltas.period(row);
+        entry.setWindow(advertiserId, adId, minute);
+        entry.period = period;
         entry.reason = reason.code();
         entries.accept(entry);
         entry.clear();

@@ -37,7 +37,7 @@ public final class Publisher {
 
     public static Result publish(Draft draft, Map<Integer, Chain> chains, RunStore store) {
         Publisher publisher = new Publisher(draft, chains, store);
-        new Coalescer(new SortedDeltas(draft.deltas(), draft.period()), publisher::add).run();
+        new Coalescer(publisher::add).run(new SortedDeltas(draft.deltas(), draft.period()));
         draft.adjustments().stream()
                 .map(publisher::entryOf)
                 .sorted(Row::compareKey)

@@ -27,11 +27,15 @@ final class RadixSort {
     void by(IntToLongFunction keyOfRow) {
         long least = Long.MAX_VALUE;
         long most = Long.MIN_VALUE;
-        for (int i = 0; i < order.length; i++) {
-            long key = keyOfRow.applyAsLong(order[i]);
-            keys[i] = key;
+        long[] keysByRow = spareKeys;
+        for (int row = 0; row < order.length; row++) {
+            long key = keyOfRow.applyAsLong(row);
+            keysByRow[row] = key;
             least = Math.min(least, key);
             most = Math.max(most, key);
+        }
+        for (int i = 0; i < order.length; i++) {
+            keys[i] = keysByRow[order[i]];
         }
         int bits = Long.SIZE - Long.numberOfLeadingZeros(most - least);
         int passes = Math.ceilDiv(bits, MAX_DIGIT_BITS);

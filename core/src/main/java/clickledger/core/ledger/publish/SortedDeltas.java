@@ -5,7 +5,7 @@ import clickledger.core.ledger.store.Row;
 import java.util.Arrays;
 import java.util.List;
 
-/** The deltas of one publish, unpacked into primitives and sorted by window and billing period. */
+/** A cursor over the deltas of one publish, unpacked into primitives and sorted by window and billing period. */
 final class SortedDeltas {
     private static final int ADVERTISER = 0;
     private static final int AD = 1;
@@ -18,13 +18,42 @@ final class SortedDeltas {
 
     private static final int KIND_BITS = 2;
     private static final int MINUTE_SHIFT = 32;
+    private static final int MINUTE_OF_HOUR_BITS = 6;
     private static final int USUAL_ROW_BYTES = 14;
+    private static final int GATHERED_ROWS = 256;
 
+    private final Range advertisers = new Range();
+    private final Range hours = new Range();
+    private final Range ads = new Range();
+    private final Range periods = new Range();
     private long[] fields;
     private int size;
-    private int firstPeriod = Integer.MAX_VALUE;
-    private int lastPeriod;
+
     private final int[] order;
+    private final long[] gathered;
+    private int passed;
+    /** Where the present row starts in {@link #gathered}. */
+    private int at;
+
+    /** The values that a part of the key takes. None is negative. */
+    private static final class Range {
+        long least = Long.MAX_VALUE;
+        long most;
+
+        void include(long value) {
+            least = Math.min(least, value);
+            most = Math.max(most, value);
+        }
+
+        int bits() {
+            return Long.SIZE - Long.numberOfLeadingZeros(most - least);
+        }
+
+        /** Puts the value below the parts that the key has already. */
+        long append(long key, long value) {
+            return key << bits() | (value - least);
+        }
+    }
 
     /** A delta for a period before {@code firstOpenPeriod} is billed to that one: a closed period never changes. */
     SortedDeltas(List<byte[]> packed, int firstOpenPeriod) {
@@ -35,71 +64,110 @@ final class SortedDeltas {
                 add(rows, Math.max(firstOpenPeriod, rows.billingPeriod()));
             }
         }
-        long periods = (long) lastPeriod - firstPeriod + 1;
-        RadixSort sort = new RadixSort(size);
-        sort.by(row -> minute(row) % Row.HOUR_MINUTES * periods + period(row) - firstPeriod);
-        sort.by(this::adId);
-        sort.by(row -> Row.hourOf(minute(row)));
-        sort.by(this::advertiserId);
-        order = sort.order();
+        order = sort();
+        gathered = new long[Math.min(size, GATHERED_ROWS) * FIELDS];
     }
 
     private void add(DeltaRows rows, int period) {
-        int at = size++ * FIELDS;
-        if (at == fields.length) {
+        int start = size++ * FIELDS;
+        if (start == fields.length) {
             fields = Arrays.copyOf(fields, (size + size / 2) * FIELDS);
         }
-        fields[at + ADVERTISER] = rows.advertiserId();
-        fields[at + AD] = rows.adId();
-        fields[at + PLACE] = (long) rows.minute() << MINUTE_SHIFT | (long) period << KIND_BITS | rows.kind();
-        fields[at + COUNT] = rows.count();
-        fields[at + COST] = rows.costMicros();
-        firstPeriod = Math.min(firstPeriod, period);
-        lastPeriod = Math.max(lastPeriod, period);
+        fields[start + ADVERTISER] = rows.advertiserId();
+        fields[start + AD] = rows.adId();
+        fields[start + PLACE] = (long) rows.minute() << MINUTE_SHIFT | (long) period << KIND_BITS | rows.kind();
+        fields[start + COUNT] = rows.count();
+        fields[start + COST] = rows.costMicros();
+        advertisers.include(rows.advertiserId());
+        hours.include(Row.hourOf(rows.minute()));
+        ads.include(rows.adId());
+        periods.include(period);
     }
 
-    int size() {
-        return size;
+    /** Ids that were given out in sequence let the whole key fit one word, which is sorted in half the time. */
+    private int[] sort() {
+        RadixSort sort = new RadixSort(size);
+        if (advertisers.bits() + hours.bits() + ads.bits() + MINUTE_OF_HOUR_BITS + periods.bits() < Long.SIZE) {
+            sort.by(row -> {
+                long hourKey = hours.append(advertisers.append(0, field(row, ADVERTISER)), hourOf(row));
+                return appendMinuteAndPeriod(ads.append(hourKey, field(row, AD)), row);
+            });
+        } else {
+            sort.by(row -> appendMinuteAndPeriod(0, row));
+            sort.by(row -> field(row, AD));
+            sort.by(this::hourOf);
+            sort.by(row -> field(row, ADVERTISER));
+        }
+        return sort.order();
     }
 
-    /** The row that has this place in the order. */
-    int row(int place) {
-        return order[place];
+    private long appendMinuteAndPeriod(long key, int row) {
+        long place = field(row, PLACE);
+        return periods.append(key << MINUTE_OF_HOUR_BITS | minuteOf(place) % Row.HOUR_MINUTES, periodOf(place));
     }
 
-    boolean sameWindowAndPeriod(int row, int other) {
-        int at = row * FIELDS;
-        int otherAt = other * FIELDS;
-        return fields[at + AD] == fields[otherAt + AD]
-                && fields[at + PLACE] >> KIND_BITS == fields[otherAt + PLACE] >> KIND_BITS
-                && fields[at + ADVERTISER] == fields[otherAt + ADVERTISER];
+    private int hourOf(int row) {
+        return Row.hourOf(minuteOf(field(row, PLACE)));
     }
 
-    long advertiserId(int row) {
-        return fields[row * FIELDS + ADVERTISER];
+    private long field(int row, int field) {
+        return fields[row * FIELDS + field];
     }
 
-    long adId(int row) {
-        return fields[row * FIELDS + AD];
+    /** Moves to the next delta, if there is one. */
+    boolean next() {
+        if (passed == size) {
+            return false;
+        }
+        at = passed % GATHERED_ROWS * FIELDS;
+        if (at == 0) {
+            gather();
+        }
+        passed++;
+        return true;
     }
 
-    int minute(int row) {
-        return (int) (fields[row * FIELDS + PLACE] >> MINUTE_SHIFT);
+    /** Fetches rows in a loop that does nothing else, so that their cache misses overlap. */
+    private void gather() {
+        int rows = Math.min(GATHERED_ROWS, size - passed);
+        for (int i = 0; i < rows; i++) {
+            System.arraycopy(fields, order[passed + i] * FIELDS, gathered, i * FIELDS, FIELDS);
+        }
     }
 
-    int period(int row) {
-        return (int) fields[row * FIELDS + PLACE] >>> KIND_BITS;
+    long advertiserId() {
+        return gathered[at + ADVERTISER];
     }
 
-    int kind(int row) {
-        return (int) fields[row * FIELDS + PLACE] & ((1 << KIND_BITS) - 1);
+    long adId() {
+        return gathered[at + AD];
     }
 
-    long count(int row) {
-        return fields[row * FIELDS + COUNT];
+    int minute() {
+        return minuteOf(gathered[at + PLACE]);
     }
 
-    long costMicros(int row) {
-        return fields[row * FIELDS + COST];
+    int period() {
+        return periodOf(gathered[at + PLACE]);
+    }
+
+    int kind() {
+        return (int) gathered[at + PLACE] & ((1 << KIND_BITS) - 1);
+    }
+
+    long count() {
+        return gathered[at + COUNT];
+    }
+
+    long costMicros() {
+        return gathered[at + COST];
+    }
+
+    private static int minuteOf(long place) {
+        return (int) (place >> MINUTE_SHIFT);
+    }
+
+    private static int periodOf(long place) {
+        return (int) place >>> KIND_BITS;
     }
 }

@@ -5,6 +5,7 @@ import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.publish.Chain;
+import clickledger.core.ledger.store.AdTotals;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Statement;
@@ -13,8 +14,6 @@ import clickledger.core.ledger.store.Sum;
 import clickledger.core.model.BillingCalendar;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,8 +29,8 @@ final class Invoicer {
     private final Iterator<Account> earlierAccounts;
     private @Nullable Account earlier;
 
-    private final Int2ObjectSortedMap<Long2ObjectMap<Sum>> adsByServicePeriod = new Int2ObjectAVLTreeMap<>();
-    private Long2ObjectMap<Sum> ads = new Long2ObjectOpenHashMap<>();
+    private final Int2ObjectSortedMap<AdTotals> adsByServicePeriod = new Int2ObjectAVLTreeMap<>();
+    private AdTotals ads = new AdTotals();
     /** The service period that {@link #ads} is for runs from here to before {@link #adsEndMs}. */
     private long adsFromMs;
 
@@ -83,9 +82,9 @@ final class Invoicer {
             int servicePeriod = calendar.periodOf(startMs);
             adsFromMs = calendar.startMs(servicePeriod);
             adsEndMs = calendar.startMs(servicePeriod + 1);
-            ads = adsByServicePeriod.computeIfAbsent(servicePeriod, _ -> new Long2ObjectOpenHashMap<>());
+            ads = adsByServicePeriod.computeIfAbsent(servicePeriod, _ -> new AdTotals());
         }
-        ads.computeIfAbsent(entry.adId, _ -> new Sum()).add(entry);
+        ads.add(entry);
         total.add(entry);
         if (entry.reason == Reason.RECOUNT.code()) {
             adjusted.add(entry);
@@ -116,11 +115,15 @@ final class Invoicer {
 
     private List<Line> takeLines(long advertiserId) {
         List<Line> lines = new ArrayList<>();
-        adsByServicePeriod.forEach((servicePeriod, sums) -> sums.forEach((adId, sum) -> {
-            if (!sum.hasNoAmounts()) {
-                lines.add(new Line(advertiserId, adId, servicePeriod, sum.amounts()));
+        adsByServicePeriod.forEach((servicePeriod, totals) -> {
+            totals.settle();
+            for (int ad = 0; ad < totals.size(); ad++) {
+                Sum sum = totals.sum(ad);
+                if (!sum.hasNoAmounts()) {
+                    lines.add(new Line(advertiserId, totals.adId(ad), servicePeriod, sum.amounts()));
+                }
             }
-        }));
+        });
         adsByServicePeriod.clear();
         adsEndMs = adsFromMs;
         lines.sort(Comparator.comparingLong(Line::adId).thenComparingInt(Line::servicePeriod));

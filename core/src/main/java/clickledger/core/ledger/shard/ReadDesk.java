@@ -6,7 +6,6 @@ import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.read.CountsQuery;
 import clickledger.core.ledger.read.EntryQueries;
 import clickledger.core.ledger.read.InvoiceQueries;
-import clickledger.core.ledger.read.TopAdsQuery;
 import clickledger.core.ledger.read.View;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Refusal;
@@ -20,18 +19,20 @@ final class ReadDesk {
     private final ReplicaContext context;
     private final Positions positions;
     private final Books books;
+    private final Rankings rankings;
 
     ReadDesk(ReplicaContext context, Positions positions, Books books) {
         this.context = context;
         this.positions = positions;
         this.books = books;
+        rankings = new Rankings(context.loop(), books.shelf());
     }
 
     CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
             case CountReads.ReadCounts read ->
                 query(view -> CountsQuery.read(view, context.spec().calendar(), read));
-            case CountReads.ReadTopAds read -> query(view -> TopAdsQuery.read(view, read));
+            case CountReads.ReadTopAds read -> current().thenCompose(_ -> rankings.read(read));
             case CountReads.ReadStatus _ -> current().thenApply(_ -> status());
             case EntryReads.ReadEntries read -> query(view -> EntryQueries.entries(view, read));
             case EntryReads.ReadFeed read -> query(view -> EntryQueries.feed(view, read.page()));

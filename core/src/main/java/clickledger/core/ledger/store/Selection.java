@@ -3,8 +3,9 @@ package clickledger.core.ledger.store;
 import clickledger.core.ledger.TimeRange;
 import org.jspecify.annotations.Nullable;
 
-/** Some of one advertiser's entries: those from {@code fromMinute} to before {@code endMinute}, up to a publish. */
-public record Selection(long advertiserId, long adId, int fromMinute, int endMinute, long throughPublish) {
+/** Some of one advertiser's entries: those from {@code fromMinute} to before {@code endMinute}, in a range of publishes. */
+public record Selection(
+        long advertiserId, long adId, int fromMinute, int endMinute, long afterPublish, long throughPublish) {
     /** No ad has this id. */
     public static final long ALL_ADS = 0;
 
@@ -16,6 +17,7 @@ public record Selection(long advertiserId, long adId, int fromMinute, int endMin
                 adId == null ? ALL_ADS : adId,
                 firstMinuteFrom(range.fromMs()),
                 firstMinuteFrom(range.toMs()),
+                0,
                 throughPublish);
     }
 
@@ -24,7 +26,15 @@ public record Selection(long advertiserId, long adId, int fromMinute, int endMin
     }
 
     public Selection from(int minute) {
-        return new Selection(advertiserId, adId, Math.max(fromMinute, minute), endMinute, throughPublish);
+        return new Selection(advertiserId, adId, Math.max(fromMinute, minute), endMinute, afterPublish, throughPublish);
+    }
+
+    public Selection after(long publish) {
+        return new Selection(advertiserId, adId, fromMinute, endMinute, publish, throughPublish);
+    }
+
+    public boolean hasPublish(long publish) {
+        return publish > afterPublish && publish <= throughPublish;
     }
 
     public int firstHour() {
@@ -48,7 +58,9 @@ public record Selection(long advertiserId, long adId, int fromMinute, int endMin
     }
 
     public boolean mayBeIn(RunSummary run) {
-        return run.firstPublish() <= throughPublish && run.overlaps(fromMinute, endMinute - 1);
+        return run.firstPublish() <= throughPublish
+                && run.lastPublish() > afterPublish
+                && run.overlaps(fromMinute, endMinute - 1);
     }
 
     /** Moves the cursor to the first selected window at or after its place, if there is one. */

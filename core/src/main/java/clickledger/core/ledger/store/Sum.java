@@ -49,12 +49,6 @@ public class Sum {
         return costHigh == costLow >> 63;
     }
 
-    public final int compareCost(Sum other) {
-        return costHigh != other.costHigh
-                ? Long.compare(costHigh, other.costHigh)
-                : Long.compareUnsigned(costLow, other.costLow);
-    }
-
     public final BigInteger costMicros() {
         return costFitsLong()
                 ? BigInteger.valueOf(costLow)
