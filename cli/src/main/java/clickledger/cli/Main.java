@@ -6,6 +6,7 @@ import clickledger.cli.load.BenchCommand;
 import clickledger.cli.load.DemoCommand;
 import clickledger.cli.load.LoadCommand;
 import clickledger.cli.local.LocalCommand;
+import clickledger.cli.members.NodesCommand;
 import clickledger.cli.node.InitCommand;
 import clickledger.cli.node.NodeCommand;
 import clickledger.cli.token.TokenCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             BenchCommand.class,
             NodeCommand.class,
+            NodesCommand.class,
         })
 public final class Main {
     private Main() {}

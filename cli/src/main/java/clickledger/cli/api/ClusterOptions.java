@@ -1,8 +1,8 @@
 package clickledger.cli.api;
 
 import clickledger.cli.local.LocalCluster;
+import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.Founding;
-import clickledger.cli.node.InitCommand;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.ClientOptions;
 import clickledger.cluster.config.ConfigException;
@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -54,6 +55,10 @@ public final class ClusterOptions {
         return directory != null || !urls.isEmpty();
     }
 
+    public Optional<Path> directory() {
+        return Optional.ofNullable(directory);
+    }
+
     /** The client's settings, to be tuned and opened by the caller. */
     public ClientOptions client() throws IOException {
         ClientOptions client = ClickLedgerClient.to(urls().toArray(String[]::new));
@@ -71,9 +76,8 @@ public final class ClusterOptions {
             return urls;
         }
         if (directory != null) {
-            Path listed = directory.resolve(InitCommand.URLS_FILE);
-            return Files.exists(listed)
-                    ? List.of(Files.readString(listed).strip().split("\\s+"))
+            return AdminFolder.isOne(directory)
+                    ? new AdminFolder(directory).urls()
                     : LocalCluster.open(directory).urls();
         }
         String variable = System.getenv(URL_VARIABLE);

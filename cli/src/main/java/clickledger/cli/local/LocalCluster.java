@@ -77,16 +77,17 @@ public final class LocalCluster {
             }
         }
         List<Member> members = IntStream.rangeClosed(1, nodes)
-                .mapToObj(id -> new Member(
-                        id,
-                        HOST + ":" + dialledPort.applyAsInt(id),
-                        "http://" + HOST + ":" + httpPort(port, id),
-                        NODE_PREFIX + id))
+                .mapToObj(id -> member(id, port, dialledPort.applyAsInt(id)))
                 .toList();
         Founding founding = Founding.of(members, settings, manualClock, true);
         for (Member member : members) {
             LocalNode node = new LocalNode(member.id(), directory.resolve(NODE_PREFIX + member.id()));
-            founding.writeNode(member.id(), node.configDir(), defaults(port, member.id(), nodes));
+            NodeConfig.create(
+                    node.configDir(),
+                    founding.definition(),
+                    member.id(),
+                    defaults(port, member.id(), nodes),
+                    founding.nodeSettings());
         }
         founding.writeAdminToken(directory);
         return new LocalCluster(directory);
@@ -147,6 +148,33 @@ public final class LocalCluster {
         return new LocalNode(id, folder);
     }
 
+    /** The lowest place in the cluster's range of ports that no node has. */
+    public int freeSlot() {
+        List<String> taken = urls();
+        int slot = 1;
+        while (taken.contains(memberInSlot(slot).url())) {
+            slot++;
+        }
+        return slot;
+    }
+
+    /** The addresses of a node in that place. */
+    public Member memberInSlot(int slot) {
+        int port = firstPort();
+        return member(slot, port, peerPort(port, slot));
+    }
+
+    /** Writes the configuration of a node that the cluster has just added, like that of the first. */
+    public LocalNode addNode(int id, int slot, Map<String, String> settings) throws IOException {
+        NodeConfig model = nodes().getFirst().config();
+        Map<String, String> texts = model.settings().texts(Setting.OF_NODE);
+        texts.keySet().removeAll(List.of(Setting.HTTP_LISTEN.name(), Setting.PEER_LISTEN.name()));
+        texts.putAll(settings);
+        LocalNode node = new LocalNode(id, directory.resolve(NODE_PREFIX + id));
+        NodeConfig.create(node.configDir(), model.definition(), id, defaults(firstPort(), slot, nodes().size()), texts);
+        return node;
+    }
+
     public List<String> urls() {
         return nodes().stream().map(LocalNode::url).toList();
     }
@@ -200,6 +228,21 @@ public final class LocalCluster {
         } catch (IOException _) {
             return false;
         }
+    }
+
+    private static Member member(int id, int port, int dialledPort) {
+        return new Member(
+                id, HOST + ":" + dialledPort, "http://" + HOST + ":" + httpPort(port, id), Member.ownZone(id));
+    }
+
+    private int firstPort() {
+        return URI.create(nodes().getFirst()
+                        .config()
+                        .definition()
+                        .founders()
+                        .getFirst()
+                        .url())
+                .getPort();
     }
 
     /** The nodes share this machine, so each gets its part of the memory that a lone node would take. */

@@ -90,6 +90,12 @@ public record LocalNode(int id, Path directory) {
         kill();
     }
 
+    /** Stops a node that has left the cluster, and sets its folder aside. */
+    public void retire() throws IOException {
+        stop();
+        Files.move(directory, directory.resolveSibling("removed-" + directory.getFileName()));
+    }
+
     private boolean runsThisNode(ProcessHandle process) {
         return Arrays.asList(process.info().arguments().orElse(new String[0]))
                 .contains(configDir().toString());

@@ -53,7 +53,7 @@ public final class CertificateAuthority {
         this.key = key;
     }
 
-    public static CertificateAuthority create(Path adminDir, String clusterId) throws IOException {
+    static void create(Path adminDir, String clusterId) throws IOException {
         try {
             KeyPair keys = newKeys();
             X500Name name = new X500Name("CN=clickledger " + clusterId);
@@ -63,7 +63,6 @@ public final class CertificateAuthority {
             X509CertificateHolder certificate = sign(draft, keys.getPrivate());
             writePem(adminDir.resolve(KEY_FILE), new JcaPKCS8Generator(keys.getPrivate(), null));
             writePem(adminDir.resolve(Certificates.AUTHORITY_FILE), certificate);
-            return new CertificateAuthority(certificate, keys.getPrivate());
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot create the certificate authority: " + e.getMessage(), e);
         }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
-import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.server.auth.Secrets;
@@ -12,7 +11,6 @@ import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -36,15 +34,9 @@ public record Founding(ClusterDefinition definition, String adminToken, Settings
                 settings);
     }
 
-    /** Writes one node's configuration. What the operator set wins over {@code defaults}. */
-    public NodeConfig writeNode(int id, Path configDir, Map<Setting<?>, String> defaults) throws IOException {
-        Map<String, String> texts = new HashMap<>();
-        defaults.forEach((setting, text) -> texts.put(setting.name(), text));
-        texts.putAll(settings.texts(Setting.OF_NODE));
-        texts.put(Setting.NODE_ID.name(), Integer.toString(id));
-        NodeConfig config = new NodeConfig(configDir, definition, new Settings(texts, Setting.OF_NODE));
-        config.write();
-        return config;
+    /** What the operator has set for every node. */
+    public Map<String, String> nodeSettings() {
+        return settings.texts(Setting.OF_NODE);
     }
 
     public void writeAdminToken(Path directory) throws IOException {

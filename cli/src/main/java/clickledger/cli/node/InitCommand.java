@@ -1,10 +1,7 @@
 package clickledger.cli.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
-import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -12,7 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,8 +20,6 @@ import picocli.CommandLine.Spec;
 @Command(name = "init", description = "Create the configuration and certificates of a cluster on separate machines.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class InitCommand implements Callable<Integer> {
-    public static final String URLS_FILE = "urls";
-
     @Spec
     CommandSpec command;
 
@@ -56,22 +50,15 @@ public final class InitCommand implements Callable<Integer> {
             throw new ConfigException("two nodes have the same host and port");
         }
         Founding founding = Founding.of(members, creation.settings, creation.manualClock, false);
-        Path admin = out.resolve("admin");
-        Durable.createDirectories(admin);
-        founding.writeAdminToken(admin);
-        String urls = members.stream().map(Member::url).collect(Collectors.joining("\n", "", "\n"));
-        Durable.replace(admin.resolve(URLS_FILE), urls.getBytes(UTF_8));
-        CertificateAuthority authority =
-                CertificateAuthority.create(admin, founding.definition().spec().clusterId());
+        AdminFolder admin = AdminFolder.create(out.resolve("admin"), founding);
         PrintWriter report = command.commandLine().getOut();
         for (Member member : members) {
             NodeAddress address = nodes.get(member.id() - 1);
             Path configDir = out.resolve("node-" + member.id());
-            founding.writeNode(member.id(), configDir, address.defaults());
-            authority.issue(configDir, address.host());
+            admin.writeNode(member.id(), address, configDir, founding.nodeSettings());
             report.printf("%s: move it to %s, and run: clickledger node --config DIR%n", configDir, address.host());
         }
-        report.printf("%s: the admin token and the certificate authority. Keep it off the nodes.%n", admin);
+        report.printf("%s: the admin token and the certificate authority. Keep it off the nodes.%n", admin.directory());
         report.flush();
         return 0;
     }

@@ -19,13 +19,12 @@ public record NodeAddress(String host, int port, @Nullable String zone) {
     private static final Pattern PATTERN =
             Pattern.compile("([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+])(?::(\\d{1,5}))?(?:@([\\w.-]+))?");
 
-    /** A node with no zone is a zone of its own. */
     public Member member(int id) {
         return new Member(
                 id,
                 host + ":" + (port + PEER_PORT_OFFSET),
                 "https://" + host + ":" + port,
-                zone == null ? "node-" + id : zone);
+                zone == null ? Member.ownZone(id) : zone);
     }
 
     public Map<Setting<?>, String> defaults() {

@@ -3,6 +3,9 @@ package clickledger.cluster.config;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Partitions;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Currency;
@@ -26,6 +29,18 @@ public record ClusterDefinition(
         byte[] adminTokenSha256,
         boolean local,
         SortedMap<String, String> settings) {
+    private static final int FORMAT = 1;
+    private static final String FILE = "cluster.def";
+
+    public static ClusterDefinition read(Path directory) throws IOException {
+        return Durable.read(directory.resolve(FILE), FORMAT, ClusterDefinition.class)
+                .orElseThrow(() -> new ConfigException(directory + " was not written by init: it has no " + FILE));
+    }
+
+    public void write(Path directory) throws IOException {
+        Durable.write(directory.resolve(FILE), FORMAT, this);
+    }
+
     /** A new cluster, with a new identity. */
     public static ClusterDefinition create(
             Settings settings,

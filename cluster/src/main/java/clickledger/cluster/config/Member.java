@@ -7,4 +7,9 @@ package clickledger.cluster.config;
  * @param url where clients reach it
  * @param zone nodes of one zone may fail together
  */
-public record Member(int id, String peerAddress, String url, String zone) {}
+public record Member(int id, String peerAddress, String url, String zone) {
+    /** A node that is given no zone is a zone of its own. */
+    public static String ownZone(int id) {
+        return "node-" + id;
+    }
+}

@@ -5,13 +5,13 @@ import clickledger.storage.disk.Durable;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.Reader;
-import java.io.StringWriter;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Collectors;
@@ -21,16 +21,12 @@ import java.util.stream.Collectors;
  * data, so that it can vouch for a disk's identity.
  */
 public record NodeConfig(Path configDir, ClusterDefinition definition, Settings settings) {
-    private static final int FORMAT = 1;
     private static final long MIN_HEAP_BYTES = 256L << 20;
     private static final long MAX_HEAP_BYTES = 4L << 30;
-    private static final String DEFINITION_FILE = "cluster.def";
     private static final String SETTINGS_FILE = "node.properties";
 
     public static NodeConfig read(Path configDir) throws IOException {
-        ClusterDefinition definition = Durable.read(configDir.resolve(DEFINITION_FILE), FORMAT, ClusterDefinition.class)
-                .orElseThrow(() -> new ConfigException(
-                        configDir + " is not a node's configuration: it has no " + DEFINITION_FILE));
+        ClusterDefinition definition = ClusterDefinition.read(configDir);
         Properties properties = new Properties();
         try (Reader reader = Files.newBufferedReader(configDir.resolve(SETTINGS_FILE))) {
             properties.load(reader);
@@ -40,16 +36,32 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
         return new NodeConfig(configDir, definition, new Settings(texts, Setting.OF_NODE));
     }
 
+    /** Writes a new node's configuration. What the operator has {@code given} wins over {@code defaults}. */
+    public static NodeConfig create(
+            Path configDir,
+            ClusterDefinition definition,
+            int id,
+            Map<Setting<?>, String> defaults,
+            Map<String, String> given)
+            throws IOException {
+        Map<String, String> texts = new HashMap<>();
+        defaults.forEach((setting, text) -> texts.put(setting.name(), text));
+        texts.putAll(given);
+        texts.put(Setting.NODE_ID.name(), Integer.toString(id));
+        NodeConfig config = new NodeConfig(configDir, definition, new Settings(texts, Setting.OF_NODE));
+        config.write();
+        return config;
+    }
+
     /** Creates the folder, readable by its owner alone because it holds keys. */
     public void write() throws IOException {
         Durable.createDirectories(configDir);
         Files.setPosixFilePermissions(configDir, PosixFilePermissions.fromString("rwx------"));
-        Properties properties = new Properties();
-        properties.putAll(settings.texts(Setting.OF_NODE));
-        StringWriter text = new StringWriter();
-        properties.store(text, "Settings of this node, read at each start");
-        Durable.replace(configDir.resolve(SETTINGS_FILE), text.toString().getBytes(StandardCharsets.UTF_8));
-        Durable.write(configDir.resolve(DEFINITION_FILE), FORMAT, definition);
+        String text = settings.texts(Setting.OF_NODE).entrySet().stream()
+                .map(setting -> setting.getKey() + "=" + setting.getValue().replace("\\", "\\\\") + "\n")
+                .collect(Collectors.joining());
+        Durable.replace(configDir.resolve(SETTINGS_FILE), text.getBytes(StandardCharsets.UTF_8));
+        definition.write(configDir);
     }
 
     public int nodeId() {

@@ -8,7 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Where the replicas of a new cluster go: evenly over the nodes, and each shard's over as many zones as possible. */
+/**
+ * Where the replicas of a new cluster go: evenly over the nodes, and each shard's over as many zones as possible. Each
+ * node works it out from the definition at every start, so its results must never change.
+ */
 public final class Placement {
     private final Map<ShardId, List<Integer>> nodesByShard = new HashMap<>();
 

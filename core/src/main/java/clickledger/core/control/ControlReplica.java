@@ -32,11 +32,18 @@ public final class ControlReplica implements Replica {
 
     /** Its reference is the shard's {@link Replica.Factory}. The concerns' names are stored, and never change. */
     public ControlReplica(ReplicaContext context, @Nullable Checkpoint checkpoint) {
+        this(context, checkpoint, Map.of());
+    }
+
+    /** With {@code more} concerns, which know of things outside the rules, such as addresses. */
+    public ControlReplica(
+            ReplicaContext context, @Nullable Checkpoint checkpoint, Map<String, Concern.Factory<?>> more) {
         this.context = context;
         Map<String, byte[]> saved = checkpoint == null ? Map.of() : load(checkpoint);
         ClusterClock clock = add("clock", saved, ClusterClock::new);
         add("periods", saved, (control, state) -> new Periods(control, state, clock));
         add("tokens", saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse));
+        new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
         saved.keySet().forEach(this::concern);
     }
 

@@ -74,6 +74,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new AuditRoutes(node, seals).routes());
         routes.addAll(new ClusterRoutes(node, seals, tokens).routes());
         routes.addAll(new TokenRoutes(node, tokens).routes());
+        routes.addAll(new NodeRoutes(node).routes());
         routes.addAll(moreRoutes);
         routes.add(new MetricsRoute(node, seals).route());
         return OpenApi.describing(routes);

@@ -7,6 +7,7 @@ import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.RaftHost;
+import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.net.Certificates;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.PeerTransport;
@@ -71,11 +72,13 @@ public final class Node implements AutoCloseable {
                 == null) {
             throw new ConfigException("another process runs the node of " + config.configDir());
         }
-        Directory directory = new Directory(config.definition().founders());
+        RosterCopy roster = own(new RosterCopy(config));
+        Directory directory = roster.directory();
         PeerTransport transport = own(new PeerTransport(
                 config.nodeId(), config.spec().clusterId(), directory, Certificates.forPeers(config)));
         Peers peers = new Peers(transport, directory, environment.wallClock());
         Router router = new Router(transport, peers);
+        roster.spread(transport);
         transport.listen(config.listenAddress(Setting.PEER_LISTEN));
 
         RaftHost host = own(RaftHost.start(

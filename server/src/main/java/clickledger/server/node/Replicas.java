@@ -1,6 +1,9 @@
 package clickledger.server.node;
 
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterCopy;
+import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.ledger.shard.LedgerReplica;
@@ -10,6 +13,9 @@ import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.runs.PackedRunStore;
 import clickledger.storage.verdicts.RunVerdictStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
 
 /** Joins each kind of shard's logic with its storage. */
 public final class Replicas {
@@ -23,13 +29,25 @@ public final class Replicas {
                         RunVerdictStore::open,
                         new ParquetArchive());
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new);
-            case CONTROL -> ControlReplica::new;
+            case CONTROL ->
+                (context, checkpoint) -> new ControlReplica(
+                        context,
+                        checkpoint,
+                        Map.of(
+                                "roster",
+                                (control, saved) ->
+                                        new RosterKeeper(control, saved, Roster.founding(config.definition()))));
         };
     }
 
     private static int clickReplicasPerNode(NodeConfig config) {
-        return Math.ceilDiv(
-                config.spec().clickShards() * config.definition().replicas(),
-                config.definition().founders().size());
+        try {
+            Roster roster = RosterCopy.read(config);
+            return Math.ceilDiv(
+                    config.spec().clickShards() * roster.replicas(),
+                    roster.seats().size());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

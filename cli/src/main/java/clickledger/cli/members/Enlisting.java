@@ -1,0 +1,143 @@
+package clickledger.cli.members;
+
+import static clickledger.cli.members.NodeProgress.text;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.local.Launch;
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
+import clickledger.cli.node.AdminFolder;
+import clickledger.cli.node.NodeAddress;
+import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.config.Settings;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterCopy;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Registers a new machine with the cluster, and writes what it needs to start. */
+final class Enlisting {
+    private final ClickLedgerClient client;
+    private final NodesCommand.Common common;
+    private final NodesCommand.Machine machine;
+    private final Path directory;
+
+    Enlisting(ClickLedgerClient client, NodesCommand.Common common, NodesCommand.Machine machine) {
+        this.client = client;
+        this.common = common;
+        this.machine = machine;
+        directory = common.cluster
+                .directory()
+                .orElseThrow(() -> new ConfigException("--dir must name the admin folder, or a local cluster's"));
+        new Settings(machine.settings, Setting.OF_NODE);
+    }
+
+    void add(@Nullable NodeAddress address) throws IOException {
+        if (AdminFolder.isOne(directory)) {
+            if (address == null) {
+                throw new ConfigException("name the new node's host");
+            }
+            enlist(NodeProgress.PATH, address);
+            return;
+        }
+        requireNo(address);
+        LocalCluster cluster = LocalCluster.open(directory);
+        int slot = cluster.freeSlot();
+        Member planned = cluster.memberInSlot(slot);
+        JsonNode nodes =
+                client.post(NodeProgress.PATH, Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
+        LocalNode node = cluster.addNode(idAt(nodes, planned.url()), slot, machine.settings);
+        RosterCopy.write(node.configDir(), addresses(nodes));
+        node.start(Launch.PLAIN);
+    }
+
+    void replace(int id, @Nullable NodeAddress address) throws IOException {
+        JsonNode old = client.get(NodeProgress.PATH)
+                .get("nodes")
+                .valueStream()
+                .filter(node -> node.get("id").intValue() == id)
+                .findAny()
+                .orElseThrow(() -> new ConfigException("there is no node " + id));
+        if (!text(old, "state").equals("down")) {
+            throw new ConfigException("node " + id + " is up; stop it for good first, or add one and remove this one");
+        }
+        if (AdminFolder.isOne(directory)) {
+            URI url = URI.create(text(old, "url"));
+            NodeAddress same = new NodeAddress(url.getHost(), url.getPort(), null);
+            enlist(NodeProgress.PATH + "/" + id + "/address", address == null ? same : address);
+        } else {
+            throw new ConfigException("to replace a local node, empty its data_dir and run: clickledger local up");
+        }
+    }
+
+    /** Stops and deletes the local nodes that have left, or takes their URLs out of the admin folder. */
+    static void forgetRemoved(ClusterOptions cluster, JsonNode nodes) throws IOException {
+        Path directory = cluster.directory().orElse(null);
+        List<Member> members = addresses(nodes).members();
+        if (directory != null && AdminFolder.isOne(directory)) {
+            new AdminFolder(directory).writeUrls(members);
+        } else if (directory != null) {
+            for (LocalNode node : LocalCluster.open(directory).nodes()) {
+                if (members.stream().noneMatch(member -> member.id() == node.id())) {
+                    node.retire();
+                }
+            }
+        }
+    }
+
+    private void enlist(String path, NodeAddress address) throws IOException {
+        Path out = machine.out;
+        if (out == null || Files.exists(out)) {
+            throw new ConfigException("--out must name a new folder for the node's configuration");
+        }
+        Member planned = address.member(0);
+        Map<String, String> request =
+                new HashMap<>(Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
+        if (address.zone() != null) {
+            request.put("zone", address.zone());
+        }
+        JsonNode nodes = client.post(path, request);
+        int id = idAt(nodes, planned.url());
+        AdminFolder admin = new AdminFolder(directory);
+        admin.writeNode(id, address, out, machine.settings);
+        RosterCopy.write(out, addresses(nodes));
+        admin.writeUrls(addresses(nodes).members());
+        common.output.progress(
+                "node %d: move %s to %s, and run: clickledger node --config DIR", id, out, address.host());
+    }
+
+    private static void requireNo(@Nullable NodeAddress address) {
+        if (address != null) {
+            throw new ConfigException("a local cluster chooses its nodes' addresses itself");
+        }
+    }
+
+    private static int idAt(JsonNode nodes, String url) {
+        return addresses(nodes).members().stream()
+                .filter(member -> member.url().equals(url))
+                .findAny()
+                .orElseThrow()
+                .id();
+    }
+
+    /** Enough of the roster to find the others. Its version is 0, so the node takes the first real one it meets. */
+    private static Roster addresses(JsonNode nodes) {
+        List<Roster.Seat> seats = nodes.get("nodes")
+                .valueStream()
+                .map(node -> new Member(
+                        node.get("id").intValue(), text(node, "peer_address"), text(node, "url"), text(node, "zone")))
+                .map(member -> new Roster.Seat(member, Roster.Duty.ACTIVE))
+                .toList();
+        return new Roster(0, nodes.get("replicas").intValue(), 0, seats, List.of());
+    }
+}

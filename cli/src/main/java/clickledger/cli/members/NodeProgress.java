@@ -1,0 +1,82 @@
+package clickledger.cli.members;
+
+import clickledger.cli.api.Output;
+import clickledger.client.ClickLedgerClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** Shows the nodes, and follows their replicas as they move. */
+final class NodeProgress {
+    static final String PATH = "/v1/nodes";
+
+    private static final Duration INTERVAL = Duration.ofMillis(500);
+    private static final String ROW = "%-4s %-32s %-12s %-8s %-12s %s";
+
+    private NodeProgress() {}
+
+    /** Waits until every shard is in place and every node that ought to hold one is ready. */
+    static JsonNode await(ClickLedgerClient client, Output output) {
+        String shown = "";
+        while (true) {
+            JsonNode nodes = client.get(PATH);
+            List<JsonNode> unready = nodes.get("nodes")
+                    .valueStream()
+                    .filter(node -> text(node, "duty").equals("active"))
+                    .filter(node -> !text(node, "state").equals("ready"))
+                    .toList();
+            if (nodes.get("settled").booleanValue() && unready.isEmpty()) {
+                return nodes;
+            }
+            String line = (nodes.get("shards").size() - moving(nodes).size()) + " of "
+                    + nodes.get("shards").size() + " shards in place"
+                    + unready.stream()
+                            .map(node -> "; node " + node.get("id") + " is "
+                                    + text(node, "state").replace('_', ' '))
+                            .collect(Collectors.joining());
+            if (!line.equals(shown)) {
+                output.progress("%s", line);
+                shown = line;
+            }
+            LockSupport.parkNanos(INTERVAL.toNanos());
+        }
+    }
+
+    static void print(JsonNode nodes, Output output) {
+        output.report(nodes, _ -> {
+            output.line(ROW, "id", "url", "zone", "duty", "state", "replicas");
+            for (JsonNode node : nodes.get("nodes")) {
+                long replicas = nodes.get("shards")
+                        .valueStream()
+                        .filter(shard -> shard.get("voters").valueStream().anyMatch(node.get("id")::equals))
+                        .count();
+                output.line(
+                        ROW,
+                        node.get("id"),
+                        text(node, "url"),
+                        text(node, "zone"),
+                        text(node, "duty"),
+                        text(node, "state"),
+                        replicas);
+            }
+            for (JsonNode shard : moving(nodes)) {
+                output.line(
+                        "%s is on %s, and is to be on %s",
+                        text(shard, "shard"), shard.get("voters"), shard.get("target"));
+            }
+        });
+    }
+
+    static String text(JsonNode object, String field) {
+        return object.get(field).stringValue();
+    }
+
+    private static List<JsonNode> moving(JsonNode nodes) {
+        return nodes.get("shards")
+                .valueStream()
+                .filter(shard -> !shard.get("in_place").booleanValue())
+                .toList();
+    }
+}

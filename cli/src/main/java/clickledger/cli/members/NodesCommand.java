@@ -1,0 +1,132 @@
+package clickledger.cli.members;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.Output;
+import clickledger.cli.node.NodeAddress;
+import clickledger.client.ClickLedgerClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code clickledger nodes}. Interrupting a command stops only its display of the progress. */
+@Command(name = "nodes", description = "List, add, drain, remove and replace nodes while the cluster serves.")
+public final class NodesCommand {
+    private static final String ID = "The node's id.";
+
+    /** The options of every {@code nodes} command. */
+    static final class Common {
+        @Mixin
+        ClusterOptions cluster = new ClusterOptions();
+
+        @Mixin
+        Output output = new Output();
+
+        @Option(names = "--no-wait", description = "Return without waiting for the replicas to move.")
+        boolean noWait;
+    }
+
+    /** The options of a command that sets up a machine. */
+    static final class Machine {
+        @Option(names = "--out", paramLabel = "DIR", description = "A new folder for the node's configuration.")
+        @Nullable
+        Path out;
+
+        @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the node.")
+        Map<String, String> settings = new LinkedHashMap<>();
+    }
+
+    private interface Change {
+        void make(ClickLedgerClient client) throws IOException;
+    }
+
+    @Command(name = "list", description = "List the nodes, and the replicas that have yet to move.")
+    void list(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
+        try (ClickLedgerClient client = cluster.client().open()) {
+            NodeProgress.print(client.get(NodeProgress.PATH), output);
+        }
+    }
+
+    @Command(name = "wait", description = "Show the progress until every replica is where it ought to be.")
+    void await(@Mixin Common common) throws IOException {
+        run(common, _ -> {});
+    }
+
+    @Command(name = "add", description = "Add a node and write its configuration. A local cluster starts it too.")
+    void add(
+            @Parameters(
+                            arity = "0..1",
+                            paramLabel = NodeAddress.FORM,
+                            converter = NodeAddress.Converter.class,
+                            description = NodeAddress.DESCRIPTION)
+                    @Nullable
+                    NodeAddress address,
+            @Mixin Machine machine,
+            @Mixin Common common)
+            throws IOException {
+        run(common, client -> new Enlisting(client, common, machine).add(address));
+    }
+
+    @Command(name = "replace", description = "Give the id and replicas of a node that is down for good to a new one.")
+    void replace(
+            @Parameters(index = "0", paramLabel = "ID", description = ID) int id,
+            @Parameters(
+                            index = "1",
+                            arity = "0..1",
+                            paramLabel = NodeAddress.FORM,
+                            converter = NodeAddress.Converter.class,
+                            description = "The new machine (default: the same address).")
+                    @Nullable
+                    NodeAddress address,
+            @Mixin Machine machine,
+            @Mixin Common common)
+            throws IOException {
+        run(common, client -> new Enlisting(client, common, machine).replace(id, address));
+    }
+
+    @Command(name = "drain", description = "Move all replicas off a node. It stays, and still answers requests.")
+    void drain(@Parameters(paramLabel = "ID", description = ID) int id, @Mixin Common common) throws IOException {
+        run(common, client -> assign(client, id, "drained"));
+    }
+
+    @Command(name = "resume", description = "Let a drained or leaving node hold replicas again.")
+    void resume(@Parameters(paramLabel = "ID", description = ID) int id, @Mixin Common common) throws IOException {
+        run(common, client -> assign(client, id, "active"));
+    }
+
+    @Command(name = "remove", description = "Drain nodes, up or down, and then drop them from the cluster.")
+    void remove(@Parameters(arity = "1..*", paramLabel = "ID", description = ID) int[] ids, @Mixin Common common)
+            throws IOException {
+        JsonNode result = run(common, client -> {
+            for (int id : ids) {
+                assign(client, id, "leaving");
+            }
+        });
+        Enlisting.forgetRemoved(common.cluster, result);
+    }
+
+    @Command(name = "replicas", description = "Set how many replicas each shard has.")
+    void replicas(@Parameters(paramLabel = "N", description = "3 to 7.") int replicas, @Mixin Common common)
+            throws IOException {
+        run(common, client -> client.post("/v1/replicas", Map.of("replicas", replicas)));
+    }
+
+    private static void assign(ClickLedgerClient client, int id, String duty) {
+        client.post(NodeProgress.PATH + "/" + id + "/duty", Map.of("duty", duty));
+    }
+
+    private static JsonNode run(Common common, Change change) throws IOException {
+        try (ClickLedgerClient client = common.cluster.client().open()) {
+            change.make(client);
+            JsonNode nodes = common.noWait ? client.get(NodeProgress.PATH) : NodeProgress.await(client, common.output);
+            NodeProgress.print(nodes, common.output);
+            return nodes;
+        }
+    }
+}

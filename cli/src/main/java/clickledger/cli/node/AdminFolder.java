@@ -1,0 +1,50 @@
+package clickledger.cli.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** What an operator keeps of a cluster: its definition, admin token, certificate authority and URLs. */
+public record AdminFolder(Path directory) {
+    private static final String URLS_FILE = "urls";
+
+    public static boolean isOne(Path directory) {
+        return Files.exists(directory.resolve(URLS_FILE));
+    }
+
+    public static AdminFolder create(Path directory, Founding founding) throws IOException {
+        ClusterDefinition definition = founding.definition();
+        Durable.createDirectories(directory);
+        founding.writeAdminToken(directory);
+        definition.write(directory);
+        CertificateAuthority.create(directory, definition.spec().clusterId());
+        AdminFolder admin = new AdminFolder(directory);
+        admin.writeUrls(definition.founders());
+        return admin;
+    }
+
+    public List<String> urls() throws IOException {
+        return List.of(Files.readString(directory.resolve(URLS_FILE)).strip().split("\\s+"));
+    }
+
+    public void writeUrls(List<Member> members) throws IOException {
+        String urls = members.stream().map(Member::url).collect(Collectors.joining("\n", "", "\n"));
+        Durable.replace(directory.resolve(URLS_FILE), urls.getBytes(UTF_8));
+    }
+
+    /** Writes a node's configuration folder, with a new key and certificate. */
+    public void writeNode(int id, NodeAddress address, Path configDir, Map<String, String> settings)
+            throws IOException {
+        NodeConfig.create(configDir, ClusterDefinition.read(directory), id, address.defaults(), settings);
+        CertificateAuthority.read(directory).issue(configDir, address.host());
+    }
+}

@@ -1,0 +1,104 @@
+package clickledger.cluster.members;
+
+import clickledger.cluster.host.PlaceReplicas;
+import clickledger.cluster.members.Roster.Target;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The control leader's work of bringing each shard to its target. A node receives one replica at a time, so that a
+ * move takes a bounded share of its disk and network. It keeps no state that a new leader would miss.
+ */
+final class Mover {
+    private static final long ROUND_MS = 500;
+    private static final long TIMEOUT_MS = 2000;
+
+    /** A deposed leader's last request can undo a finished move, so all shards are checked again now and then. */
+    private static final long RECHECK_MS = 60_000;
+
+    private final ReplicaContext context;
+    private final Supplier<Roster> rosters;
+    private final Set<ShardId> settled = new HashSet<>();
+    private final Map<ShardId, List<Integer>> voters = new HashMap<>();
+    private long settledVersion = -1;
+    private long recheckAtMs;
+    private long reign;
+
+    Mover(ReplicaContext context, Supplier<Roster> rosters) {
+        this.context = context;
+        this.rosters = rosters;
+    }
+
+    void lead(boolean leading) {
+        reign++;
+        if (leading) {
+            settledVersion = -1;
+            voters.clear();
+            round(reign);
+        }
+    }
+
+    private void round(long ofReign) {
+        if (ofReign != reign) {
+            return;
+        }
+        Roster roster = rosters.get();
+        CompletableFuture<?> work = roster.version() == 0 ? CompletableFuture.completedFuture(null) : advance(roster);
+        work.whenComplete((_, _) -> context.loop().schedule(ROUND_MS, () -> round(ofReign)));
+    }
+
+    private CompletableFuture<?> advance(Roster roster) {
+        if (roster.version() != settledVersion || context.loop().elapsedMs() >= recheckAtMs) {
+            settledVersion = roster.version();
+            recheckAtMs = context.loop().elapsedMs() + RECHECK_MS;
+            settled.clear();
+            context.shards().callNode(context.node(), new RosterCopy.Offer(roster), TIMEOUT_MS);
+        }
+        if (settled.size() == roster.targets().size()) {
+            return roster.seats().stream().anyMatch(seat -> seat.duty() == Roster.Duty.LEAVING)
+                    ? context.shards()
+                            .callLeader(ShardId.CONTROL, new RosterChange.Dismiss(roster.version()), TIMEOUT_MS)
+                    : CompletableFuture.completedFuture(null);
+        }
+        Set<Integer> receiving = new HashSet<>();
+        List<CompletableFuture<?>> steps = new ArrayList<>();
+        for (Target target : roster.targets()) {
+            if (!settled.contains(target.shard()) && claim(target, receiving)) {
+                steps.add(step(target, roster.version()));
+            }
+        }
+        return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Takes the turn of the nodes that the shard has yet to reach, unless an earlier shard has one of them. */
+    private boolean claim(Target target, Set<Integer> receiving) {
+        List<Integer> present =
+                voters.getOrDefault(target.shard(), context.shards().servingNodes(target.shard()));
+        List<Integer> missing =
+                target.nodes().stream().filter(node -> !present.contains(node)).toList();
+        if (missing.stream().anyMatch(receiving::contains)) {
+            return false;
+        }
+        receiving.addAll(missing);
+        return true;
+    }
+
+    private CompletableFuture<?> step(Target target, long version) {
+        return context.shards()
+                .callLeader(target.shard(), new PlaceReplicas(target.nodes()), TIMEOUT_MS)
+                .thenAccept(placed -> {
+                    voters.put(target.shard(), placed.voters());
+                    if (placed.done() && version == settledVersion) {
+                        settled.add(target.shard());
+                    }
+                });
+    }
+}

@@ -1,0 +1,55 @@
+package clickledger.cluster.members;
+
+import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.Placement;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The cluster's nodes, and where each shard's replicas ought to be. The control shard decides it, and a higher version
+ * is always the newer.
+ *
+ * @param lastId the highest node id given out; ids are never used twice
+ */
+public record Roster(long version, int replicas, int lastId, List<Seat> seats, List<Target> targets) {
+    /** Whether a node is to hold replicas. */
+    public enum Duty {
+        ACTIVE,
+        DRAINED,
+        /** Drained, and dropped from the roster once it holds nothing. */
+        LEAVING
+    }
+
+    public record Seat(Member member, Duty duty) {}
+
+    public record Target(ShardId shard, List<Integer> nodes) {}
+
+    public static Roster founding(ClusterDefinition definition) {
+        Placement placement = definition.placement();
+        return new Roster(
+                0,
+                definition.replicas(),
+                definition.founders().size(),
+                definition.founders().stream()
+                        .map(member -> new Seat(member, Duty.ACTIVE))
+                        .toList(),
+                definition.spec().allShards().stream()
+                        .map(shard -> new Target(shard, placement.nodes(shard)))
+                        .toList());
+    }
+
+    public List<Member> members() {
+        return seats.stream().map(Seat::member).toList();
+    }
+
+    public Optional<Seat> find(int node) {
+        return seats.stream().filter(seat -> seat.member().id() == node).findFirst();
+    }
+
+    public Seat seat(int node) {
+        return find(node).orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "there is no node " + node));
+    }
+}

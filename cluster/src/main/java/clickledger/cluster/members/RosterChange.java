@@ -1,0 +1,122 @@
+package clickledger.cluster.members;
+
+import clickledger.cluster.config.Member;
+import clickledger.cluster.members.Roster.Duty;
+import clickledger.cluster.members.Roster.Seat;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator asks of the control shard's leader. Each is answered with the roster that results. */
+public sealed interface RosterChange extends Request<Roster> {
+    /** Gives the same roster if the change has been made already, or throws a {@link Refusal}. */
+    Roster applyTo(Roster roster);
+
+    /** Changes nothing, and so reads the roster. */
+    record Read() implements RosterChange {
+        @Override
+        public Roster applyTo(Roster roster) {
+            return roster;
+        }
+    }
+
+    /** Adds a node under the next id. A node with no zone is a zone of its own. */
+    record Add(String peerAddress, String url, @Nullable String zone) implements RosterChange {
+        @Override
+        public Roster applyTo(Roster roster) {
+            if (roster.members().stream().anyMatch(member -> member.equals(member(member.id())))) {
+                return roster;
+            }
+            Seat seat = new Seat(member(roster.lastId() + 1), Duty.ACTIVE);
+            return next(
+                    roster,
+                    roster.replicas(),
+                    Stream.concat(roster.seats().stream(), Stream.of(seat)).toList());
+        }
+
+        private Member member(int id) {
+            return new Member(id, peerAddress, url, zone == null ? Member.ownZone(id) : zone);
+        }
+    }
+
+    /** Gives a node's place to another machine, which keeps its id and replicas, and its zone unless one is given. */
+    record Readdress(
+            int node,
+            String peerAddress,
+            String url,
+            @Nullable String zone) implements RosterChange {
+        @Override
+        public Roster applyTo(Roster roster) {
+            return changeSeat(
+                    roster,
+                    node,
+                    seat -> new Seat(
+                            new Member(
+                                    node,
+                                    peerAddress,
+                                    url,
+                                    zone == null ? seat.member().zone() : zone),
+                            seat.duty()));
+        }
+    }
+
+    record Assign(int node, Duty duty) implements RosterChange {
+        @Override
+        public Roster applyTo(Roster roster) {
+            boolean gone = duty == Duty.LEAVING
+                    && node <= roster.lastId()
+                    && roster.find(node).isEmpty();
+            return gone ? roster : changeSeat(roster, node, seat -> new Seat(seat.member(), duty));
+        }
+    }
+
+    record SetReplicas(int replicas) implements RosterChange {
+        @Override
+        public Roster applyTo(Roster roster) {
+            return next(roster, replicas, roster.seats());
+        }
+    }
+
+    /** Drops the leaving nodes. Asked only once every shard has reached its target of that version. */
+    record Dismiss(long settledVersion) implements RosterChange {
+        @Override
+        public Roster applyTo(Roster roster) {
+            List<Seat> staying = roster.seats().stream()
+                    .filter(seat -> seat.duty() != Duty.LEAVING)
+                    .toList();
+            return roster.version() == settledVersion ? next(roster, roster.replicas(), staying) : roster;
+        }
+    }
+
+    private static Roster changeSeat(Roster roster, int node, UnaryOperator<Seat> change) {
+        List<Seat> seats = new ArrayList<>(roster.seats());
+        Seat seat = roster.seat(node);
+        seats.set(seats.indexOf(seat), change.apply(seat));
+        return next(roster, roster.replicas(), seats);
+    }
+
+    private static Roster next(Roster roster, int replicas, List<Seat> seats) {
+        if (replicas == roster.replicas() && seats.equals(roster.seats())) {
+            return roster;
+        }
+        if (seats.stream().map(seat -> seat.member().peerAddress()).distinct().count() < seats.size()) {
+            throw new Refusal(Refusal.Code.CONFLICT, "another node has that address");
+        }
+        List<Member> active = seats.stream()
+                .filter(seat -> seat.duty() == Duty.ACTIVE)
+                .map(Seat::member)
+                .toList();
+        if (active.size() < replicas) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    replicas + " replicas need as many active nodes, but there would be " + active.size());
+        }
+        int lastId = Math.max(roster.lastId(), seats.getLast().member().id());
+        return new Roster(
+                roster.version() + 1, replicas, lastId, seats, Rebalancing.plan(roster.targets(), active, replicas));
+    }
+}

@@ -1,0 +1,134 @@
+package clickledger.cluster.members;
+
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.net.Directory;
+import clickledger.cluster.net.Transport;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Request;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's copy of the roster, kept beside its configuration. It spreads from node to node rather than from the control
+ * shard, because a node that was away may know none of the nodes that hold that shard now.
+ */
+public final class RosterCopy implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RosterCopy.class);
+    private static final String FILE = "roster";
+    private static final int FORMAT = 1;
+    private static final long ASK_EVERY_MS = 2000;
+
+    private final NodeConfig config;
+    private final Directory directory;
+    private final ScheduledExecutorService worker = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("roster").daemon().factory());
+    private volatile Roster roster;
+    private int turn;
+
+    record Offer(Roster roster) implements Request<Done> {}
+
+    record Ask(long knownVersion) implements Request<Newer> {}
+
+    record Newer(@Nullable Roster roster) {}
+
+    public RosterCopy(NodeConfig config) throws IOException {
+        this.config = config;
+        roster = read(config);
+        directory = new Directory(roster.members());
+    }
+
+    /** The last roster that the node has heard of. */
+    public static Roster read(NodeConfig config) throws IOException {
+        Roster founding = Roster.founding(config.definition());
+        try {
+            return Durable.read(config.configDir().resolve(FILE), FORMAT, Roster.class)
+                    .orElse(founding);
+        } catch (DamagedFileException e) {
+            LOG.warn("{}; asking the founding nodes for it", e.getMessage());
+            return founding;
+        }
+    }
+
+    public static void write(Path configDir, Roster roster) throws IOException {
+        Durable.write(configDir.resolve(FILE), FORMAT, roster);
+    }
+
+    public Directory directory() {
+        return directory;
+    }
+
+    public Roster current() {
+        return roster;
+    }
+
+    /** Starts to trade rosters with the other nodes. */
+    public void spread(Transport transport) {
+        transport.serve(Ask.class, (_, ask) -> {
+            Roster own = roster;
+            return CompletableFuture.completedFuture(new Newer(own.version() > ask.knownVersion() ? own : null));
+        });
+        transport.serve(
+                Offer.class,
+                (from, offer) -> CompletableFuture.supplyAsync(
+                        () -> {
+                            adopt(offer.roster());
+                            if (from == transport.self()) {
+                                tellOthers(transport, offer);
+                            }
+                            return Done.DONE;
+                        },
+                        worker));
+        worker.scheduleWithFixedDelay(() -> askNext(transport), 0, ASK_EVERY_MS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        worker.shutdownNow();
+    }
+
+    private void tellOthers(Transport transport, Offer offer) {
+        offer.roster().members().stream()
+                .filter(member -> member.id() != transport.self())
+                .forEach(member -> transport.call(member.id(), offer, ASK_EVERY_MS));
+    }
+
+    private void askNext(Transport transport) {
+        Roster own = roster;
+        int node = own.members().get(Math.floorMod(turn++, own.seats().size())).id();
+        transport
+                .call(node, new Ask(own.version()), ASK_EVERY_MS)
+                .thenAcceptAsync(
+                        newer -> {
+                            if (newer.roster() != null) {
+                                adopt(newer.roster());
+                            }
+                        },
+                        worker);
+    }
+
+    private void adopt(Roster offered) {
+        if (offered.version() <= roster.version()) {
+            return;
+        }
+        if (offered.find(config.nodeId()).isEmpty()
+                && roster.find(config.nodeId()).isPresent()) {
+            LOG.warn("this node has been removed from the cluster, and can be stopped");
+        }
+        roster = offered;
+        directory.update(offered.members());
+        try {
+            write(config.configDir(), offered);
+        } catch (IOException e) {
+            LOG.warn("cannot save the list of nodes: {}", e.toString());
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package clickledger.cluster.members;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.Settings;
+import clickledger.cluster.members.Roster.Duty;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RosterChangeTest {
+    @Test
+    void growsFromThreeNodesToNineAndFiveReplicasAndBack() {
+        Roster roster = founded(3);
+        for (int id = 4; id <= 9; id++) {
+            Roster before = roster;
+            roster = add(id).applyTo(roster);
+            assertThat(moves(before, roster)).isLessThanOrEqualTo(Math.ceilDiv(21, id) + 1);
+        }
+        assertThat(clickReplicasByNode(roster))
+                .hasSize(9)
+                .allSatisfy((_, held) -> assertThat(held).isOne());
+        assertNoZoneHoldsAMajority(roster);
+
+        roster = new RosterChange.SetReplicas(5).applyTo(roster);
+        assertThat(clickReplicasByNode(roster))
+                .hasSize(9)
+                .allSatisfy((_, held) -> assertThat(held).isBetween(1L, 2L));
+        assertNoZoneHoldsAMajority(roster);
+
+        roster = new RosterChange.SetReplicas(3).applyTo(roster);
+        for (int id = 1; id <= 6; id++) {
+            roster = new RosterChange.Assign(id, Duty.LEAVING).applyTo(roster);
+        }
+        assertThat(roster.targets()).allMatch(target -> target.nodes().equals(List.of(7, 8, 9)));
+    }
+
+    @Test
+    void aHundredNodesLoseOnlyTheReplicasOfTheOneThatLeaves() {
+        Roster roster = add(100).applyTo(founded(99));
+        Roster drained = new RosterChange.Assign(7, Duty.DRAINED).applyTo(roster);
+        assertThat(moves(roster, drained)).isBetween(9L, 14L);
+        assertNoZoneHoldsAMajority(drained);
+    }
+
+    @Test
+    void aRepeatedChangeChangesNothingAndAnIdIsNeverReused() {
+        Roster four = add(4).applyTo(founded(3));
+        assertThat(add(4).applyTo(four)).isEqualTo(four);
+        Roster leaving = new RosterChange.Assign(4, Duty.LEAVING).applyTo(four);
+        assertThat(new RosterChange.Dismiss(four.version()).applyTo(leaving)).isEqualTo(leaving);
+        Roster three = new RosterChange.Dismiss(leaving.version()).applyTo(leaving);
+        assertThat(new RosterChange.Assign(4, Duty.LEAVING).applyTo(three)).isEqualTo(three);
+        assertThat(add(4).applyTo(three).members()).extracting(Member::id).containsExactly(1, 2, 3, 5);
+    }
+
+    @Test
+    void refusesToLeaveTooFewNodesOrToShareAnAddress() {
+        assertThatThrownBy(() -> new RosterChange.Assign(1, Duty.DRAINED).applyTo(founded(3)))
+                .hasMessageContaining("3 replicas need as many active nodes");
+        assertThatThrownBy(() -> new RosterChange.Readdress(1, "host2:1", "http://x", null).applyTo(founded(3)))
+                .hasMessageContaining("another node has that address");
+    }
+
+    private static RosterChange add(int id) {
+        return new RosterChange.Add("host" + id + ":1", "http://host" + id, "zone-" + id % 3);
+    }
+
+    private static Roster founded(int nodes) {
+        List<Member> members = IntStream.rangeClosed(1, nodes)
+                .mapToObj(id -> new Member(id, "host" + id + ":1", "http://host" + id, "zone-" + id % 3))
+                .toList();
+        return Roster.founding(
+                ClusterDefinition.create(new Settings(Map.of(), List.of()), members, null, new byte[0], true));
+    }
+
+    private static long moves(Roster before, Roster after) {
+        return IntStream.range(0, after.targets().size())
+                .mapToLong(i -> after.targets().get(i).nodes().stream()
+                        .filter(node -> !before.targets().get(i).nodes().contains(node))
+                        .count())
+                .sum();
+    }
+
+    private static Map<Integer, Long> clickReplicasByNode(Roster roster) {
+        return roster.targets().stream()
+                .filter(target -> target.shard().kind() == ShardId.Kind.CLICK)
+                .flatMap(target -> target.nodes().stream())
+                .collect(groupingBy(node -> node, counting()));
+    }
+
+    private static void assertNoZoneHoldsAMajority(Roster roster) {
+        for (Roster.Target target : roster.targets()) {
+            assertThat(target.nodes()).hasSize(roster.replicas()).doesNotHaveDuplicates();
+            assertThat(target.nodes().stream()
+                            .collect(groupingBy(node -> node % 3, counting()))
+                            .values())
+                    .allMatch(inZone -> inZone <= roster.replicas() / 2);
+        }
+    }
+}
