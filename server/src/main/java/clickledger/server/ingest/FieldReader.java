@@ -14,7 +14,7 @@ import tools.jackson.core.JsonToken;
 final class FieldReader {
     static final int MAX_UTF8_BYTES_PER_CHARACTER = 4;
 
-    private static final long MAX_COST_MICROS = 1_000_000_000_000L;
+    static final long MAX_COST_MICROS = 1_000_000_000_000L;
     private static final int MAX_LONG_CHARS = 20;
 
     private final MutableDateTimeBuffer time = new MutableDateTimeBuffer();

@@ -17,7 +17,9 @@ import tools.jackson.core.util.Named;
 abstract class ItemReader<P extends Part> {
     private final Fields fields;
     private final FieldReader values = new FieldReader();
-    private int present;
+
+    /** One bit for each field that the item which was read last has. */
+    int present;
 
     /** The names of an item's fields. The first {@code required} of them must be present. */
     record Fields(List<String> names, int required, PropertyNameMatcher matcher) {
@@ -35,6 +37,11 @@ abstract class ItemReader<P extends Part> {
 
     /** Takes the parser's present value for the field with that number, or throws a {@link Problem}. */
     abstract void readField(int field, String name, JsonParser json, FieldReader values);
+
+    /** Reads a good, plain item, or gives up. Only an item that comes in numbers is worth a second way of reading. */
+    void readPlain(PlainJson json) {
+        json.giveUp();
+    }
 
     /** The click partition of the item that was read last. */
     abstract int partition();
