@@ -32,7 +32,7 @@ final class ShardQueue<P extends Part> {
     private final Shards shards;
     private final ShardId shard;
     private final Function<List<P>, Request<Stored>> join;
-    private final int maxItems;
+    private final ItemLimit limit;
     private final AtomicInteger unansweredItems = new AtomicInteger();
     private volatile long progressNs = System.nanoTime();
 
@@ -44,7 +44,7 @@ final class ShardQueue<P extends Part> {
         this.shards = shards;
         this.shard = shard;
         this.join = join;
-        this.maxItems = maxItems;
+        limit = new ItemLimit(maxItems);
     }
 
     int unansweredItems() {
@@ -52,7 +52,7 @@ final class ShardQueue<P extends Part> {
     }
 
     boolean isFull() {
-        return unansweredItems.get() >= maxItems;
+        return unansweredItems.get() >= limit.items();
     }
 
     boolean isStalled() {
@@ -104,15 +104,17 @@ final class ShardQueue<P extends Part> {
     }
 
     private void send(List<P> parts, ScheduledExecutorService loop) {
+        long startNs = System.nanoTime();
         CompletableFuture.completedFuture(parts)
                 .thenCompose(all -> shards.callLeader(shard, join.apply(all), TIMEOUT_MS))
-                .whenCompleteAsync((stored, failure) -> shareOut(parts, stored, failure), loop);
+                .whenCompleteAsync((stored, failure) -> shareOut(parts, stored, failure, startNs), loop);
     }
 
-    private void shareOut(List<P> parts, Stored stored, @Nullable Throwable failure) {
+    private void shareOut(List<P> parts, Stored stored, @Nullable Throwable failure, long startNs) {
         Refusal refusal = failure == null ? null : Refusal.of(failure);
         if (refusal == null) {
             progressNs = System.nanoTime();
+            limit.answered(stored.statuses().length, startNs, progressNs);
         }
         int first = 0;
         for (P part : parts) {
