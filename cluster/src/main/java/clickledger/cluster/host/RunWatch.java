@@ -3,6 +3,7 @@ package clickledger.cluster.host;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.raft.Leadership;
 import clickledger.cluster.raft.RaftMember;
+import clickledger.cluster.raft.Voters;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -92,8 +93,11 @@ final class RunWatch {
             targetIndex = member.leaderCommitIndex();
         }
         boolean followsClosely = targetIndex >= 0 && run.applier.appliedIndex() >= targetIndex;
-        if (run.isLeading()
-                || (followsClosely && run.isOpen() && member.voters().contains(member.self()))) {
+        // Until the change that admits it is complete, the group cannot yet spare another voter.
+        Voters voters = member.voters();
+        boolean admitted =
+                voters.contains(member.self()) && voters.outgoing().isEmpty() && voters.index() <= member.commitIndex();
+        if (run.isLeading() || (followsClosely && run.isOpen() && admitted)) {
             caughtUp = true;
             run.setCaughtUp();
         }

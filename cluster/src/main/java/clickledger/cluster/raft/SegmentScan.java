@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The readable part of one of Ratis's log segments: a header, then records of a length, an entry and a CRC-32C, then
@@ -20,6 +22,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 record SegmentScan(List<Long> terms, int soundBytes, Tail tail) {
     private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
     private static final int SECTOR_BYTES = 512;
+    private static final int MAX_LENGTH_BYTES = 4;
 
     /** What follows the sound entries. */
     enum Tail {
@@ -35,55 +38,84 @@ record SegmentScan(List<Long> terms, int soundBytes, Tail tail) {
     static SegmentScan of(byte[] file, long firstIndex) {
         List<Long> terms = new ArrayList<>();
         if (file.length < HEADER.length || !Arrays.equals(file, 0, HEADER.length, HEADER, 0, HEADER.length)) {
-            return new SegmentScan(terms, 0, tailAt(file, 0, HEADER.length));
+            return new SegmentScan(terms, 0, hasGap(file, 0, HEADER.length) ? Tail.UNFINISHED : Tail.DAMAGED);
         }
         int start = HEADER.length;
         while (!isZeros(file, start, file.length)) {
-            CodedInputStream record = CodedInputStream.newInstance(file, start, file.length - start);
-            long end = start + 1L;
-            try {
-                int length = record.readRawVarint32();
-                int body = start + record.getTotalBytesRead();
-                end = length > 0 && length <= RatisSettings.MAX_RECORD_BYTES
-                        ? (long) body + length + Integer.BYTES
-                        : end;
-                if (end < body + Integer.BYTES || end > file.length || !checks(file, start, (int) end)) {
-                    return new SegmentScan(terms, start, tailAt(file, start, end));
-                }
-                LogEntryProto entry = LogEntryProto.parser().parseFrom(file, body, length);
-                if (entry.getIndex() != firstIndex + terms.size()) {
-                    return new SegmentScan(terms, start, Tail.DAMAGED);
-                }
-                terms.add(entry.getTerm());
-                start = (int) end;
-            } catch (IOException _) {
-                return new SegmentScan(
-                        terms,
-                        start,
-                        record.getTotalBytesRead() == file.length - start ? Tail.UNFINISHED : Tail.DAMAGED);
+            int end = recordEnd(file, start);
+            if (!isSound(file, start, end)) {
+                boolean unfinished = hasGap(file, start, end) && !hasFlippedLength(file, start);
+                return new SegmentScan(terms, start, unfinished ? Tail.UNFINISHED : Tail.DAMAGED);
             }
+            LogEntryProto entry = entry(file, start);
+            if (entry == null || entry.getIndex() != firstIndex + terms.size()) {
+                return new SegmentScan(terms, start, Tail.DAMAGED);
+            }
+            terms.add(entry.getTerm());
+            start = end;
         }
         return new SegmentScan(terms, start, Tail.CLEAN);
     }
 
-    private static boolean checks(byte[] file, int start, int end) {
+    /** Where the record says that it ends, which may be past the file's end. */
+    private static int recordEnd(byte[] file, int start) {
+        int length = 0;
+        for (int i = 0; i < MAX_LENGTH_BYTES; i++) {
+            if (start + i == file.length) {
+                return file.length + 1;
+            }
+            length |= (file[start + i] & 0x7F) << (7 * i);
+            if (file[start + i] >= 0) {
+                return start + i + 1 + length + Integer.BYTES;
+            }
+        }
+        return start + MAX_LENGTH_BYTES + Integer.BYTES;
+    }
+
+    private static boolean isSound(byte[] file, int start, int end) {
+        if (end > file.length) {
+            return false;
+        }
         CRC32C crc = new CRC32C();
         crc.update(file, start, end - Integer.BYTES - start);
         return (int) crc.getValue() == ByteBuffer.wrap(file).getInt(end - Integer.BYTES);
     }
 
-    private static Tail tailAt(byte[] file, int start, long end) {
-        if (end > file.length) {
-            return Tail.UNFINISHED;
+    /** A wrong length can make a whole record seem to run on into the zeros. Undoing the flip shows it. */
+    private static boolean hasFlippedLength(byte[] file, int start) {
+        byte[] trial = Arrays.copyOfRange(file, start, file.length);
+        for (int bit = 0; bit < Byte.SIZE * Math.min(MAX_LENGTH_BYTES, trial.length); bit++) {
+            byte mask = (byte) (1 << (bit % Byte.SIZE));
+            trial[bit / Byte.SIZE] ^= mask;
+            if (isSound(trial, 0, recordEnd(trial, 0))) {
+                return true;
+            }
+            trial[bit / Byte.SIZE] ^= mask;
         }
-        for (int from = start; from < end; ) {
+        return false;
+    }
+
+    private static @Nullable LogEntryProto entry(byte[] file, int start) {
+        CodedInputStream record = UnsafeByteOperations.unsafeWrap(file, start, file.length - start)
+                .newCodedInput();
+        record.enableAliasing(true);
+        try {
+            record.pushLimit(record.readRawVarint32());
+            return LogEntryProto.parseFrom(record);
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    private static boolean hasGap(byte[] file, int start, int end) {
+        for (int from = start; from < end && end <= file.length; ) {
             int to = Math.min(file.length, (from / SECTOR_BYTES + 1) * SECTOR_BYTES);
             if (isZeros(file, from, to)) {
-                return Tail.UNFINISHED;
+                return true;
             }
             from = to;
         }
-        return Tail.DAMAGED;
+        return end > file.length;
     }
 
     private static boolean isZeros(byte[] file, int from, int to) {

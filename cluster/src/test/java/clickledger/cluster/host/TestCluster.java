@@ -113,7 +113,9 @@ final class TestCluster implements AutoCloseable {
         long number = numbers.incrementAndGet();
         return through.router
                 .callLeader(SHARD, new NumberList.Add(number, paddingBytes), timeoutMs)
-                .thenRun(() -> confirmed.add(number));
+                .thenRun(() -> confirmed.add(number))
+                // A call through a node that stops meanwhile is never answered.
+                .orTimeout(2 * timeoutMs, TimeUnit.MILLISECONDS);
     }
 
     /** Every replica comes to serve the same list, and it has every confirmed number. */
