@@ -72,9 +72,7 @@ final class Schedule {
             readers.readSomething();
             int kind = random.nextInt(20);
             if (kind < 12) {
-                writers.sendAttempts(Stream.generate(() -> traffic.attempt(time.nowMs()))
-                        .limit(1 + random.nextInt(6))
-                        .toList());
+                sendAttempts(1 + random.nextInt(6));
             } else if (kind < 16) {
                 writers.sendVerdicts(Stream.generate(traffic::verdict)
                         .limit(1 + random.nextInt(3))
@@ -84,6 +82,20 @@ final class Schedule {
                 time.advanceTo(nextMs < world.spec().createdAtMs() + days * DAY_MS ? nextMs : time.nowMs() + 1);
             }
         }
+    }
+
+    /** Steady traffic: one request, and when it is answered, a step of the clock. */
+    void sendThenSkip(int attempts, long skipMs) {
+        sendAttempts(attempts);
+        scheduler.runUntil(writers::allAnswered, Inspector.PATIENCE_MS);
+        time.advanceTo(time.nowMs() + skipMs);
+        scheduler.runFor(100);
+    }
+
+    private void sendAttempts(int count) {
+        writers.sendAttempts(Stream.generate(() -> traffic.attempt(time.nowMs()))
+                .limit(count)
+                .toList());
     }
 
     /** Lets every period that has anything billed to it seal, and returns the last one's cut. */

@@ -41,6 +41,9 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Long> MEMORY_IDS = bytes("memory.ids", "");
     public static final Setting<Long> DISK_RESERVE = bytes("disk.reserve", "1g");
     public static final Setting<Long> LOG_KEEP = bytes("log.keep", "512m");
+    public static final Setting<Duration> RETENTION_HOT =
+            duration("retention.hot", "62d", Duration.ofDays(1), Duration.ofDays(36_500));
+    public static final Setting<Path> COLD_DIR = new Setting<>("cold.dir", "cold", "a folder", Path::of);
     public static final Setting<Long> COPY_RATE = bytes("copy.rate", "256m");
     public static final Setting<Long> SCRUB_RATE = bytes("scrub.rate", "16m");
     public static final Setting<Integer> RECOUNT_THREADS = number("recount.threads", "", 1, 256);
@@ -67,6 +70,8 @@ public record Setting<T>(String name, String fallback, String expected, Function
             RECOUNT_SPILL,
             DISK_RESERVE,
             LOG_KEEP,
+            RETENTION_HOT,
+            COLD_DIR,
             COPY_RATE,
             SCRUB_RATE);
 

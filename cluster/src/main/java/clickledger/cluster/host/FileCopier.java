@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.host.FileSource.Chunk;
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Refusal;
@@ -78,6 +79,11 @@ record FileCopier(NodeServices services, ShardId shard, FileStore store, IntCons
     boolean hasCheckpointWithout(List<FileRef> lost, long minIndex) {
         return newestCheckpoint(minIndex)
                 .filter(offer -> Collections.disjoint(offer.manifest().files(), lost))
+                // A part that this replica can't read may name any of them.
+                .filter(offer -> offer.manifest().files().stream()
+                        .allMatch(file -> CheckpointPart.namedByIfSound(store, file)
+                                .filter(named -> Collections.disjoint(named, lost))
+                                .isPresent()))
                 .isPresent();
     }
 

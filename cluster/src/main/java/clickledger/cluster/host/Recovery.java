@@ -5,13 +5,16 @@ import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.identity.PeerId;
 import clickledger.cluster.raft.LogFolder;
 import clickledger.cluster.raft.RaftMember;
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.DiskFileStore;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +104,7 @@ final class Recovery {
             // If no copy began, the replica may vote again meanwhile, and the leader will say what it needs by then.
             neededIndex = -1;
         }
+        present.clear();
         return new RaftMember.Origin(self, founders(self), log, manifest == null ? null : manifest.base(), mark);
     }
 
@@ -155,13 +159,16 @@ final class Recovery {
             @Nullable Manifest manifest, FileCopier copier, DiskFileStore store, Replica.Factory factory) {
         present.clear();
         List<FileRef> lost = new ArrayList<>();
-        for (FileRef file : manifest == null ? List.<FileRef>of() : manifest.files()) {
-            boolean sound = suspects.remove(file.name()) ? folder.holdsIntact(file, pace) : folder.hasSizeOf(file);
+        Deque<FileRef> unchecked = new ArrayDeque<>(manifest == null ? List.of() : manifest.files());
+        for (FileRef file = unchecked.poll(); file != null; file = unchecked.poll()) {
+            boolean readThrough = suspects.remove(file.name()) || file.name().endsWith(CheckpointPart.SUFFIX);
+            boolean sound = readThrough ? folder.holdsIntact(file, pace) : folder.hasSizeOf(file);
             if (!sound) {
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());
             }
             if (sound || copier.copyFromAny(file, 0)) {
                 present.put(file.name(), file);
+                unchecked.addAll(CheckpointPart.namedBy(store, file));
             } else {
                 lost.add(file);
             }
@@ -201,15 +208,18 @@ final class Recovery {
     private boolean copyFiles(FileCopier.Offer offer, FileCopier copier) throws IOException {
         folder.beginCopy();
         boolean whole = true;
-        for (FileRef file : offer.manifest().files()) {
+        Deque<FileRef> uncopied = new ArrayDeque<>(offer.manifest().files());
+        for (FileRef file = uncopied.poll(); file != null; file = uncopied.poll()) {
             if (!file.equals(present.get(file.name())) || !folder.hasSizeOf(file)) {
                 present.remove(file.name());
                 if (folder.holdsIntact(file, pace) || copier.copyFromAny(file, offer.node())) {
                     present.put(file.name(), file);
                 } else {
                     whole = false;
+                    continue;
                 }
             }
+            uncopied.addAll(CheckpointPart.namedBy(copier.store(), file));
         }
         return whole;
     }

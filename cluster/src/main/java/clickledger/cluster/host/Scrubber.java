@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.config.Setting;
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,15 +69,16 @@ final class Scrubber {
     private void plan(ReplicaRun run) {
         IntConsumer pace = pacer.until(run.ending::isDone);
         pass.add(() -> checkLogAndManifest(run, pace));
-        for (FileRef file : files(run)) {
-            pass.add(() -> {
-                if (!run.ending.isDone()
-                        && !run.folder.holdsIntact(file, pace)
-                        && files(run).contains(file)) {
-                    repair(run, file);
-                }
-            });
+        files(run).forEach(file -> pass.add(() -> checkFile(run, file, pace)));
+    }
+
+    private void checkFile(ReplicaRun run, FileRef file, IntConsumer pace) {
+        if (!run.ending.isDone()
+                && !run.folder.holdsIntact(file, pace)
+                && needed(run).anyMatch(file::equals)) {
+            repair(run, file);
         }
+        namedBy(run, file).forEach(named -> pass.addFirst(() -> checkFile(run, named, pace)));
     }
 
     private void checkLogAndManifest(ReplicaRun run, IntConsumer pace) throws IOException {
@@ -92,7 +95,7 @@ final class Scrubber {
 
     private void checkSuspect(ReplicaRun run, String name) {
         Optional<FileRef> listed =
-                files(run).stream().filter(file -> file.name().equals(name)).findFirst();
+                needed(run).filter(file -> file.name().equals(name)).findFirst();
         if (listed.isEmpty()) {
             // No checkpoint names it yet, so replaying the log will write it again.
             run.failed(new DamagedFileException(name, "a reader found it so"));
@@ -116,7 +119,7 @@ final class Scrubber {
             return;
         }
         Manifest own = run.folder.manifest();
-        if (own == null || !files(run).contains(file)) {
+        if (own == null || needed(run).noneMatch(file::equals)) {
             return;
         }
         // The first stop lets the replica try to rebuild the file from its others.
@@ -125,6 +128,17 @@ final class Scrubber {
         } else {
             LOG.error("{}: {} is damaged, and no replica in reach can repair it yet", run.shard, file.name());
         }
+    }
+
+    /** The checkpoint's files, and those that its parts name. */
+    private static Stream<FileRef> needed(ReplicaRun run) {
+        return files(run).stream().flatMap(file -> Stream.concat(Stream.of(file), namedBy(run, file).stream()));
+    }
+
+    private static List<FileRef> namedBy(ReplicaRun run, FileRef file) {
+        return run.ending.isDone()
+                ? List.of()
+                : CheckpointPart.namedByIfSound(run.files, file).orElse(List.of());
     }
 
     private static List<FileRef> files(ReplicaRun run) {

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.core.io.CheckedFile;
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
@@ -13,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A toy replica: a list of numbers. Every ten become a file and a checkpoint. */
+/** A toy replica: a list of numbers. Every ten become a file and a checkpoint, and every second file is named by a part. */
 final class NumberList implements Replica {
     static final int NUMBERS_PER_FILE = 10;
 
@@ -44,7 +45,12 @@ final class NumberList implements Replica {
         if (recent.size() == NUMBERS_PER_FILE) {
             try (CheckedFile.Writer writer = new CheckedFile.Writer(context.files(), "numbers-" + files.size())) {
                 writer.write(Wire.encode(new Numbers(recent, false)));
-                files.add(writer.finish());
+                FileRef file = writer.finish();
+                String part = "part-" + files.size() + CheckpointPart.SUFFIX;
+                files.add(
+                        files.size() % 2 == 0
+                                ? file
+                                : CheckpointPart.write(context.files(), part, new byte[0], List.of(file)));
             }
             recent.clear();
             Checkpoint checkpoint = new Checkpoint(index, new byte[0], List.copyOf(files));
@@ -77,7 +83,10 @@ final class NumberList implements Replica {
         boolean diskLow = context.diskLow();
         return context.loop().query(() -> {
             List<Long> all = new ArrayList<>();
-            for (FileRef ref : stored) {
+            for (FileRef named : stored) {
+                FileRef ref = CheckpointPart.expand(context.files(), List.of(named))
+                        .toList()
+                        .getLast();
                 CheckedFile file = new CheckedFile(context.files(), ref);
                 all.addAll(Wire.decode(file.read(0, (int) file.length()), Numbers.class)
                         .all());

@@ -8,12 +8,14 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A click replica's archive: the replicated manifest, the files on this disk, and the work that gets from a rolled
- * segment to a listed one. Call it on the loop. It owns the files whose names end in {@code .parquet}.
+ * segment to a listed one. Call it on the loop. It owns the files that {@link ArchiveNames} names.
  */
 public final class Archive {
     /** What the archive needs of the replica around it. None of it is called before the constructor returns. */
@@ -38,14 +40,16 @@ public final class Archive {
     private final Catalog catalog;
     private final LocalCopies copies;
     private final Backfill backfill;
+    private final DayCloser dayCloser;
     private @Nullable Lister lister;
 
     public Archive(ReplicaContext context, ArchiveFormat format, ArchiveState state, Owner owner) {
         this.context = context;
         this.owner = owner;
-        catalog = new Catalog(state);
+        catalog = new Catalog(context, state);
         copies = new LocalCopies(context, format, catalog, owner::segment);
-        backfill = new Backfill(context, catalog, copies);
+        dayCloser = new DayCloser(context, catalog, copies, this::archivedThroughMs);
+        backfill = new Backfill(context, catalog, copies, dayCloser::closeIfDue);
         backfill.wake();
     }
 
@@ -62,6 +66,7 @@ public final class Archive {
             }
         }
         backfill.wake();
+        context.loop().execute(dayCloser::closeIfDue);
         wakeLister();
     }
 
@@ -76,7 +81,7 @@ public final class Archive {
     /** Answers the archive's own requests, on leader and followers alike, and refuses any other as invalid. */
     public CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
-            case ReadManifest read -> CompletableFuture.completedFuture(manifest(read));
+            case ReadManifest read -> manifest(read);
             case WriteSegment(long number) -> writeOnceRolled(number, ROLL_POLLS);
             case CopySegment(ArchivedSegment segment, int fromNode) -> copies.copy(segment, fromNode);
             default ->
@@ -106,10 +111,12 @@ public final class Archive {
 
     /** For a checkpoint; take it together with {@link #files}. */
     public ArchiveState state() {
+        // An idle shard lists nothing, but it still takes checkpoints.
+        context.loop().execute(dayCloser::closeIfDue);
         return catalog.state();
     }
 
-    /** The listed files that this replica holds. */
+    /** The listed files that this replica holds; those of closed days through their parts. */
     public List<FileRef> files() {
         return copies.files();
     }
@@ -121,19 +128,28 @@ public final class Archive {
         }
     }
 
-    private Manifest manifest(ReadManifest read) {
-        List<ArchivedSegment> segments = catalog.overlapping(read, MANIFEST_PAGE_SEGMENTS);
-        List<Long> missing = segments.stream()
-                .map(ArchivedSegment::number)
-                .filter(number -> !copies.holds(number))
-                .toList();
-        return new Manifest(segments, missing, archivedThroughMs(), segments.size() == MANIFEST_PAGE_SEGMENTS);
+    private CompletableFuture<Manifest> manifest(ReadManifest read) {
+        ArchiveState state = catalog.state();
+        Set<Long> lacking = Set.copyOf(copies.missing());
+        long throughMs = archivedThroughMs();
+        return context.loop().query(() -> {
+            List<ArchivedSegment> segments = Stream.concat(
+                            catalog.days().near(read, state.days()), state.listed().stream())
+                    .filter(read::wants)
+                    .limit(MANIFEST_PAGE_SEGMENTS)
+                    .toList();
+            List<Long> missing = segments.stream()
+                    .map(ArchivedSegment::number)
+                    .filter(lacking::contains)
+                    .toList();
+            return new Manifest(segments, missing, throughMs, segments.size() == MANIFEST_PAGE_SEGMENTS);
+        });
     }
 
     /** A follower learns of the roll a little after the leader, who may ask it at once. */
     private CompletableFuture<ArchivedSegment> writeOnceRolled(long number, int pollsLeft) {
         if (number < catalog.listedCount()) {
-            return refuse(Refusal.Code.CONFLICT, "has listed segment " + number + " already");
+            return CompletableFuture.failedFuture(copies.listedAlready(number));
         }
         if (number < catalog.rolledCount()) {
             return copies.write(number);

@@ -1,5 +1,7 @@
 package clickledger.core.archive;
 
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ShardId;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -19,7 +21,12 @@ public final class ArchiveNames {
                 Locale.ROOT, "%s-%s-%010d-%s.parquet", table, shard, segment, sha256.substring(0, HASH_DIGITS));
     }
 
-    /** Empty for a file that is no part of the archive. */
+    /** The part of the manifest that ends at the period's cut. */
+    public static String ofDay(int period) {
+        return "manifest-" + BillingCalendar.name(period) + CheckpointPart.SUFFIX;
+    }
+
+    /** Empty for a file that is no Parquet file of the archive. */
     public static OptionalLong segmentOf(String name) {
         Matcher matcher = NAME.matcher(name);
         return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();

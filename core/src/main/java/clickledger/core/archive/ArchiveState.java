@@ -1,13 +1,22 @@
 package clickledger.core.archive;
 
 import clickledger.core.ids.SegmentInfo;
+import clickledger.core.io.FileRef;
 import java.util.List;
 
 /**
  * The archive's part of a checkpoint.
  *
+ * @param listed the segments that follow those of the days
  * @param unlisted the segments that are rolled but not yet listed
  */
-public record ArchiveState(List<ArchivedSegment> listed, List<SegmentInfo> unlisted) {
-    public static final ArchiveState EMPTY = new ArchiveState(List.of(), List.of());
+public record ArchiveState(List<Day> days, List<ArchivedSegment> listed, List<SegmentInfo> unlisted) {
+    public static final ArchiveState EMPTY = new ArchiveState(List.of(), List.of(), List.of());
+
+    /**
+     * The segments that were stamped from the cut of the period before up to this period's, as one file.
+     *
+     * @param endSegment the number of the first segment after them
+     */
+    public record Day(int period, long endSegment, FileRef part) {}
 }

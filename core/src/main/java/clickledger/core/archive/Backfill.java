@@ -14,10 +14,12 @@ final class Backfill {
     private final ReplicaContext context;
     private final Catalog catalog;
     private final LocalCopies copies;
+    private final Runnable afterEach;
     private boolean running;
     private long lastTried = -1;
 
-    Backfill(ReplicaContext context, Catalog catalog, LocalCopies copies) {
+    Backfill(ReplicaContext context, Catalog catalog, LocalCopies copies, Runnable afterEach) {
+        this.afterEach = afterEach;
         this.context = context;
         this.catalog = catalog;
         this.copies = copies;
@@ -31,6 +33,7 @@ final class Backfill {
     }
 
     private void next() {
+        afterEach.run();
         if (copies.missing().isEmpty()) {
             running = false;
             return;

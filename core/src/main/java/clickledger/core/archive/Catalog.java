@@ -1,23 +1,30 @@
 package clickledger.core.archive;
 
 import clickledger.core.ids.SegmentInfo;
+import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated part of the archive: which segments are listed, and which wait. It is a function of the log. */
+/**
+ * The replicated part of the archive: which segments are listed, and which wait. It is a function of the log,
+ * but for how many of the listed segments this replica has moved to {@link Days} yet.
+ */
 final class Catalog {
+    private final Days days;
     private final List<ArchivedSegment> listed;
     private final ArrayDeque<SegmentInfo> unlisted;
 
-    Catalog(ArchiveState state) {
+    Catalog(ReplicaContext context, ArchiveState state) {
+        days = new Days(context.files(), context.spec().calendar(), state.days());
         listed = new ArrayList<>(state.listed());
         unlisted = new ArrayDeque<>(state.unlisted());
     }
 
     ArchiveState state() {
-        return new ArchiveState(List.copyOf(listed), List.copyOf(unlisted));
+        return new ArchiveState(days.all(), List.copyOf(listed), List.copyOf(unlisted));
     }
 
     void rolled(SegmentInfo segment) {
@@ -42,16 +49,18 @@ final class Catalog {
     }
 
     long listedCount() {
-        return listed.size();
+        return days.endSegment() + listed.size();
     }
 
     long rolledCount() {
         return listedCount() + unlisted.size();
     }
 
+    /** Null if it is unlisted, or in a closed day. */
     @Nullable
     ArchivedSegment listed(long number) {
-        return number < listed.size() ? listed.get((int) number) : null;
+        long index = number - days.endSegment();
+        return index >= 0 && index < listed.size() ? listed.get((int) index) : null;
     }
 
     /** The stamp of the first row that is rolled and unlisted, or {@code otherwiseMs}. */
@@ -59,12 +68,17 @@ final class Catalog {
         return unlisted.isEmpty() ? otherwiseMs : unlisted.element().firstStampMs();
     }
 
-    List<ArchivedSegment> overlapping(ReadManifest range, int limit) {
-        return listed.stream()
-                .skip(range.fromSegment())
-                .dropWhile(segment -> segment.lastStampMs() < range.fromMs())
-                .takeWhile(segment -> segment.firstStampMs() < range.toMs())
-                .limit(limit)
-                .toList();
+    Days days() {
+        return days;
+    }
+
+    /** The listed segments that are in no closed day. */
+    List<ArchivedSegment> recent() {
+        return Collections.unmodifiableList(listed);
+    }
+
+    void close(ArchiveState.Day day) {
+        days.add(day);
+        listed.removeIf(segment -> segment.number() < day.endSegment());
     }
 }

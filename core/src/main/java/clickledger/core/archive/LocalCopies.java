@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,8 +29,8 @@ final class LocalCopies implements ArchivedRows {
     private final Catalog catalog;
     private final LongFunction<RawSegment> rawSegments;
 
-    /** The only state that other threads read. */
-    private final Map<Long, ArchivedSegment> held = new ConcurrentSkipListMap<>();
+    /** Other threads read this and then the closed days, in that order, since a segment moves from here to there. */
+    private final NavigableMap<Long, ArchivedSegment> held = new ConcurrentSkipListMap<>();
 
     private final NavigableSet<Long> missing = new TreeSet<>();
     private final Map<Long, Set<String>> looseFiles = new HashMap<>();
@@ -42,9 +43,9 @@ final class LocalCopies implements ArchivedRows {
         this.catalog = catalog;
         this.rawSegments = rawSegments;
         for (String name : context.files().list()) {
-            ArchiveNames.segmentOf(name).ifPresent(number -> loose(number).add(name));
+            ArchiveNames.segmentOf(name).ifPresent(number -> found(number, name));
         }
-        catalog.state().listed().forEach(this::settle);
+        catalog.recent().forEach(this::settle);
     }
 
     /** Decides whether a listed segment is held, and deletes the files that lost to the listed ones. */
@@ -81,14 +82,14 @@ final class LocalCopies implements ArchivedRows {
         try {
             return format.write(context.files(), context.shard(), rows);
         } catch (RuntimeException e) {
-            throw holds(number) ? new Refusal(Refusal.Code.CONFLICT, "segment " + number + " is listed already") : e;
+            throw holds(number) ? listedAlready(number) : e;
         }
     }
 
     /** Copies even files that are here already, since nothing has checked an unlisted file after it was written. */
     CompletableFuture<Done> copy(ArchivedSegment segment, int fromNode) {
-        if (segment.equals(held.get(segment.number()))) {
-            return CompletableFuture.completedFuture(Done.DONE);
+        if (holds(segment.number())) {
+            return CompletableFuture.failedFuture(listedAlready(segment.number()));
         }
         return shared(copying, segment, () -> {
             CompletableFuture<Done> all = CompletableFuture.completedFuture(Done.DONE);
@@ -107,15 +108,20 @@ final class LocalCopies implements ArchivedRows {
         return missing;
     }
 
+    void forgetClosedDays() {
+        held.headMap(catalog.days().endSegment()).clear();
+    }
+
     List<FileRef> files() {
         List<FileRef> files = new ArrayList<>();
+        catalog.days().all().forEach(day -> files.add(day.part()));
         held.values().forEach(segment -> segment.files().forEach(file -> files.add(file.ref())));
         return files;
     }
 
     @Override
     public boolean holds(long segment) {
-        return held.containsKey(segment);
+        return held.containsKey(segment) || segment < catalog.days().endSegment();
     }
 
     @Override
@@ -130,18 +136,31 @@ final class LocalCopies implements ArchivedRows {
 
     private ArchivedSegment heldSegment(long number) {
         ArchivedSegment segment = held.get(number);
-        if (segment == null) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, "archive segment " + number + " is not on this replica yet");
+        if (segment != null) {
+            return segment;
         }
-        return segment;
+        if (number < catalog.days().endSegment()) {
+            return catalog.days().segment(number);
+        }
+        throw new Refusal(Refusal.Code.UNAVAILABLE, "archive segment " + number + " is not on this replica yet");
     }
 
     private void arrived(long number, FileRef file) {
-        loose(number).add(file.name());
+        found(number, file.name());
         ArchivedSegment listed = catalog.listed(number);
         if (listed != null) {
             settle(listed);
         }
+    }
+
+    private void found(long number, String name) {
+        if (number >= catalog.days().endSegment()) {
+            loose(number).add(name);
+        }
+    }
+
+    Refusal listedAlready(long number) {
+        return new Refusal(Refusal.Code.CONFLICT, context.shard() + " has listed segment " + number + " already");
     }
 
     private Set<String> loose(long number) {

@@ -34,6 +34,10 @@ public record ReadManifest(long fromMs, long toMs, long fromSegment) implements 
         });
     }
 
+    boolean wants(ArchivedSegment segment) {
+        return segment.number() >= fromSegment && segment.lastStampMs() >= fromMs && segment.firstStampMs() < toMs;
+    }
+
     private static <T> List<T> join(List<T> first, List<T> second) {
         List<T> all = new ArrayList<>(first);
         all.addAll(second);

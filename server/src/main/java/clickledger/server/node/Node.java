@@ -18,6 +18,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.server.api.HttpApi;
 import clickledger.server.api.NodeServices;
 import clickledger.server.recount.RecountService;
+import clickledger.server.retention.Retention;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -88,6 +89,7 @@ public final class Node implements AutoCloseable {
                 router,
                 shard -> environment.replicas().apply(config, shard)));
         router.attach(host);
+        own(Retention.start(config, router, host));
         own(RecountService.start(config, transport, new HostedArchives(host)));
 
         NodeServices services =

@@ -6,6 +6,7 @@ import clickledger.core.replica.Refusal;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -25,12 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A folder of immutable files, of which a bounded number are open at a time. */
 public final class DiskFileStore implements FileStore, AutoCloseable {
-    private static final String DRAFT_SUFFIX = ".draft";
+    static final String DRAFT_SUFFIX = ".draft";
     private static final int MAX_OPEN_FILES = 1024;
     private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
     /** Large reads go in pieces, because the JDK keeps a native buffer of the largest read for each thread. */
     private static final int MAX_READ_BYTES = 1 << 20;
+
+    /** An open file that has moved to a {@link ColdFolder} still takes up its old space. */
+    private static final Duration IDLE_FILE_CLOSES = Duration.ofMinutes(5);
 
     private final Path directory;
     private final LoadingCache<String, FileChannel> open;
@@ -44,6 +48,8 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         this.directory = directory;
         open = Caffeine.newBuilder()
                 .maximumSize(MAX_OPEN_FILES)
+                .expireAfterAccess(IDLE_FILE_CLOSES)
+                .scheduler(Scheduler.systemScheduler())
                 .executor(Runnable::run)
                 .<String, FileChannel>removalListener((_, channel, _) -> closeChannel(channel))
                 .build(this::openChannel);
@@ -117,6 +123,9 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     public void delete(String name) {
         justDeleted.put(name, true);
         try {
+            if (Files.isSymbolicLink(path(name))) {
+                Files.deleteIfExists(directory.resolve(Files.readSymbolicLink(path(name))));
+            }
             Files.deleteIfExists(path(name));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + path(name), e);

@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
@@ -39,7 +40,7 @@ public final class Disk {
 
     void save(Checkpoint next) {
         checkpointed.clear();
-        for (FileRef file : next.files()) {
+        for (FileRef file : CheckpointPart.expand(files, next.files()).toList()) {
             scheduler.check(has(file), Invariant.CHECKPOINT_IS_WHOLE, () -> "a checkpoint names the absent " + file);
             checkpointed.put(file.name(), file);
         }
@@ -48,7 +49,9 @@ public final class Disk {
 
     void install(Disk from) {
         checkpointed.clear();
-        from.checkpoint.files().stream().filter(file -> !has(file)).forEach(file -> copy(from, file));
+        CheckpointPart.expand(from.files, from.checkpoint.files())
+                .filter(file -> !has(file))
+                .forEach(file -> copy(from, file));
         save(from.checkpoint);
     }
 

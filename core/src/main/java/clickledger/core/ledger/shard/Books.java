@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Carries out, in log order and off the loop, what {@link Positions} has decided: it makes drafts into runs and chain
@@ -106,6 +107,13 @@ final class Books {
     /** Whether the leader should hold batches back, so that unfinished work stays bounded. */
     boolean lags() {
         return publishing.unfinished() >= MAX_UNFINISHED_STEPS || saving.unfinished() >= MAX_UNFINISHED_STEPS;
+    }
+
+    List<FileRef> filesThrough(int period) {
+        Stream<FileRef> runs = shelf.saved().stream()
+                .filter(run -> run.summary().lastPeriod() <= period)
+                .map(Shelf.Saved::file);
+        return Stream.concat(runs, statements.filesThrough(period)).toList();
     }
 
     Shelf shelf() {

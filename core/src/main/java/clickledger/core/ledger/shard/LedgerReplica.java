@@ -3,6 +3,7 @@ package clickledger.core.ledger.shard;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.shard.LedgerCommand.Close;
 import clickledger.core.ledger.shard.LedgerCommand.Correct;
@@ -125,6 +126,8 @@ public final class LedgerReplica implements Replica {
                     leadersIntake();
                     yield sealing.close(close);
                 }
+                case ListSealedFiles(int period) ->
+                    CompletableFuture.completedFuture(new ListSealedFiles.Found(books.filesThrough(period)));
                 default -> reads.handle(request);
             };
         } catch (Refusal refusal) {

@@ -155,7 +155,7 @@ final class Shelf {
                 .anyMatch(run -> run.file().equals(file));
     }
 
-    private List<Saved> saved() {
+    List<Saved> saved() {
         return filed.stream()
                 .map(each -> new Saved(each.run().file(), each.run().summary(), each.firstFlush(), each.flushes()))
                 .toList();

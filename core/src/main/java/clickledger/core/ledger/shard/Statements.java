@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,13 @@ final class Statements {
                                     written.statement().file()));
         }
         return saved;
+    }
+
+    Stream<FileRef> filesThrough(int period) {
+        return periods.stream()
+                .filter(closed ->
+                        closed.chain().period() <= period && closed.written().isDone())
+                .map(closed -> closed.written().resultNow().statement().file());
     }
 
     private Written write(View view, Chain chain, @Nullable Written before) {

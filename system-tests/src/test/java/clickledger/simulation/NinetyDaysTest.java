@@ -1,0 +1,51 @@
+package clickledger.simulation;
+
+import static clickledger.testkit.CountingModel.DAY_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.io.Wire;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Disk;
+import clickledger.simulation.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** The same traffic every day. Once the oldest ids expire, a click shard's checkpoint grows by one line a day. */
+class NinetyDaysTest {
+    private static final int DAYS = 90;
+    private static final int FIRST_FLAT_DAY = 65;
+    private static final int REQUESTS_A_DAY = 6;
+    private static final int SEGMENT_ROWS = 4;
+
+    /** A day's part, named once in the state and once among the files, and some leeway for the newest segments. */
+    private static final int BYTES_A_DAY = 300;
+
+    @Test
+    void checkpointsStayFlatWhileTheArchiveGrowsAndEveryDayIsStillExact() {
+        Schedule schedule = new Schedule(0, Setup.small(SEGMENT_ROWS, false, 1000), UnaryOperator.identity());
+        World world = schedule.world();
+        Disk disk = world.group(ShardId.click(0)).members().getFirst().disk();
+        List<Integer> checkpointBytes = new ArrayList<>();
+
+        for (int day = 0; day < DAYS; day++) {
+            for (int request = 0; request < REQUESTS_A_DAY; request++) {
+                schedule.sendThenSkip(SEGMENT_ROWS, DAY_MS / REQUESTS_A_DAY);
+            }
+            world.scheduler().runFor(3000);
+            checkpointBytes.add(Wire.encode(disk.checkpoint()).length);
+        }
+
+        System.out.println("checkpoint bytes by day: " + checkpointBytes);
+        // A checkpoint that was taken just before its day was closed is larger, so compare the lows of five days.
+        int early = Collections.min(checkpointBytes.subList(FIRST_FLAT_DAY, FIRST_FLAT_DAY + 5));
+        int late = Collections.min(checkpointBytes.subList(DAYS - 5, DAYS));
+        assertThat(late - early).isLessThan((DAYS - 5 - FIRST_FLAT_DAY) * BYTES_A_DAY);
+        assertThat(disk.files().list())
+                .filteredOn(name -> name.endsWith(".parquet"))
+                .hasSize(DAYS * REQUESTS_A_DAY);
+        assertThat(schedule.audit(schedule.sealAll()).seals()).isGreaterThan(DAYS);
+    }
+}
