@@ -6,12 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import clickledger.cli.Main;
 import clickledger.cli.api.ClusterOptions;
-import clickledger.cli.load.ScratchCluster;
 import clickledger.cli.local.LocalCluster;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.commands.Ports;
 import clickledger.server.node.Node;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +48,7 @@ class ColdFilesTest {
         LocalCluster cluster = LocalCluster.create(
                 folder.resolve("cluster"),
                 3,
-                ScratchCluster.freePort(3),
+                Ports.free(),
                 NOON,
                 Map.of(
                         "shards",

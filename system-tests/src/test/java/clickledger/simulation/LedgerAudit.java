@@ -1,6 +1,7 @@
 package clickledger.simulation;
 
 import static clickledger.simulation.world.Invariant.COUNTED_EXACTLY_ONCE;
+import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 import static clickledger.simulation.world.Invariant.REPLICAS_AGREE;
 import static clickledger.simulation.world.Invariant.REVISIONS_ARE_ONLY_APPENDED;
 import static clickledger.simulation.world.Invariant.WATERMARK_IS_TRUE;
@@ -63,7 +64,10 @@ final class LedgerAudit {
     private List<LedgerEntry> agreedEntries(Group group) {
         List<LedgerEntry> agreed = null;
         for (Member member : group.members()) {
-            group.elect(member);
+            boolean leads =
+                    inspector.world().scheduler().runUntil(() -> group.passLeadTo(member), Inspector.PATIENCE_MS);
+            inspector.check(
+                    leads, LIVE_AFTER_HEALING, () -> "node " + member.node().id() + " never catches up");
             List<LedgerEntry> own = new ArrayList<>();
             for (long advertiserId = 1; advertiserId <= Readers.ADVERTISERS; advertiserId++) {
                 if (inspector.world().spec().ledgerShardOf(advertiserId).equals(group.shard())) {

@@ -71,6 +71,12 @@ public final class Group {
         }
     }
 
+    /** Elects the member as soon as it could win, and says whether it leads the present term. */
+    public boolean passLeadTo(Member member) {
+        elect(member);
+        return term != null && term.equals(member.term());
+    }
+
     byte[] entry(int index) {
         return log.get(index - 1);
     }
