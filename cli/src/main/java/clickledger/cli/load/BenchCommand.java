@@ -87,6 +87,10 @@ public final class BenchCommand implements Callable<Integer> {
             measure(existing, Servers.of(pids, dataDirs), () -> CompletableFuture.completedFuture(null));
             return 0;
         }
+        load.validate(manualClock() != null);
+        if (fault.kind != null && generatorCores != null && cores == null) {
+            throw new IllegalArgumentException("give --cores too, or a restarted node inherits --generator-cores");
+        }
         Launch launch = new Launch(List.of(), jvmOptions, Launch.PLAIN.mainClass());
         try (ScratchCluster scratch = new ScratchCluster(
                 place, nodes, manualClock(), creation.settings, cores == null ? launch : launch.onCores(cores))) {

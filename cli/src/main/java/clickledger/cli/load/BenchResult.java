@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param sustained no backlog grew: each phase ended with at most 1% unconfirmed, and freshness p99 was at most 15 s
  * @param withinLimits also, confirmation p99 was at most 50 ms, no read failed, and the totals were exact
  * @param diskBytesPerClick over all nodes, at the end
+ * @param sealCpuUsPerAttempt from the last cut until the seal
  */
 record BenchResult(
         @Nullable Long offeredPerSecond,
@@ -38,6 +39,7 @@ record BenchResult(
         @Nullable Double diskBytesPerClick,
         long peakMemoryBytes,
         @Nullable Double sealSeconds,
+        @Nullable Double sealCpuUsPerAttempt,
         @Nullable Double recoverySeconds,
         boolean stoppedForDisk) {
 
@@ -92,6 +94,7 @@ record BenchResult(
                 diskBytes == 0 ? null : rounded((double) diskBytes / report.clicks()),
                 usage.peakMemoryBytes(),
                 report.sealSeconds() == null ? null : rounded(report.sealSeconds()),
+                usage.sealCpuNs() == 0 ? null : rounded(usage.sealCpuNs() / 1e3 / usage.confirmed()),
                 recoverySeconds == null ? null : rounded(recoverySeconds),
                 usage.stoppedForDisk());
     }

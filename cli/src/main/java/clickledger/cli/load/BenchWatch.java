@@ -22,7 +22,9 @@ final class BenchWatch implements Progress.Listener {
     private Sample last;
     private long peakMemoryBytes;
     private long diskBytes;
+    private long sealCpuNs;
     private boolean measuring;
+    private boolean sealing;
 
     private record Sample(long atNs, long confirmed, long[] cpuNs, long generatorCpuNs) {}
 
@@ -32,6 +34,7 @@ final class BenchWatch implements Progress.Listener {
             long confirmed,
             List<Double> cores,
             double generatorCores,
+            long sealCpuNs,
             long peakMemoryBytes,
             boolean stoppedForDisk) {}
 
@@ -65,7 +68,13 @@ final class BenchWatch implements Progress.Listener {
     }
 
     @Override
-    public void began(String step) {
+    public void began(Progress.Step step) {
+        if (step == Progress.Step.SEALING) {
+            sealing = true;
+        } else if (sealing) {
+            sealCpuNs = Arrays.stream(servers.cpuNs()).sum()
+                    - Arrays.stream(last.cpuNs).sum();
+        }
         printer.began(step);
     }
 
@@ -81,6 +90,7 @@ final class BenchWatch implements Progress.Listener {
                         .mapToObj(i -> (double) (last.cpuNs[i] - first.cpuNs[i]) / elapsedNs)
                         .toList(),
                 (double) (last.generatorCpuNs - first.generatorCpuNs) / elapsedNs,
+                sealCpuNs,
                 peakMemoryBytes,
                 diskBytes > maxDiskBytes);
     }

@@ -130,7 +130,7 @@ public final class DemoCommand implements Callable<Integer> {
         }
 
         @Override
-        public void began(String step) {
+        public void began(Progress.Step step) {
             printer.began(step);
         }
     }

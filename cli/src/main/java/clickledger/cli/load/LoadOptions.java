@@ -5,6 +5,7 @@ import clickledger.cli.api.DurationConverter;
 import clickledger.cli.node.CreationOptions;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.ClientOptions;
+import clickledger.core.model.Partitions;
 import clickledger.loadgen.run.LoadPlan;
 import clickledger.loadgen.run.LoadReport;
 import clickledger.loadgen.run.LoadRun;
@@ -136,6 +137,11 @@ final class LoadOptions {
 
     double peak() {
         return rate == null ? PEAK_AT_FULL_SCALE * scale : rate;
+    }
+
+    /** Refuses options that can't work, before a cluster is started for them. */
+    void validate(boolean manualClock) {
+        plan(manualClock, () -> Partitions.COUNT);
     }
 
     LoadReport run(ClusterOptions cluster, Progress.Listener listener) throws IOException {

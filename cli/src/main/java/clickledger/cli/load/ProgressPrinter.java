@@ -51,7 +51,11 @@ final class ProgressPrinter implements Progress.Listener {
     }
 
     @Override
-    public void began(String step) {
-        output.progress("%s", step);
+    public void began(Progress.Step step) {
+        output.progress(
+                switch (step) {
+                    case SEALING -> "moving the clock to the cut; the cluster recounts and seals";
+                    case CHECKING -> "comparing the cluster's figures with the generator's";
+                });
     }
 }

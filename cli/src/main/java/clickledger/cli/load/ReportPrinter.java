@@ -58,6 +58,9 @@ record ReportPrinter(Output output) {
         }
         output.line("%-28s %15s %22s", "", "clicks", "cost");
         for (CheckReport.Period period : check.periods()) {
+            if (period.invoices() == 0 && check.exact()) {
+                continue;
+            }
             print(period.period().toString(), "generator", period.expected());
             print("", "ledger", period.ledger());
             print("", "recount", period.recount());

@@ -71,7 +71,7 @@ public final class LoadRun {
         if (plan.checkedAdvertisers() == 0) {
             return report(traffic, sent, null, null);
         }
-        listener.began("checking the totals");
+        listener.began(Progress.Step.CHECKING);
         Expected expected = Expected.of(traffic, sent, null);
         long deadlineNs = System.nanoTime() + STRAGGLER_PATIENCE.toNanos();
         CheckReport check;
@@ -98,11 +98,11 @@ public final class LoadRun {
                         firstStampMs - billing.grace().toMillis())
                 .datesUntil(billing.periodAt(traffic.startMs() + lastMs).plusDays(1))
                 .toList();
-        listener.began("recounting and sealing " + periods.getLast());
+        listener.began(Progress.Step.SEALING);
         long cutNs = System.nanoTime();
         target.seal(periods.getLast());
         double sealSeconds = (System.nanoTime() - cutNs) / 1e9;
-        listener.began("checking the totals and invoices");
+        listener.began(Progress.Step.CHECKING);
         Expected expected = Expected.of(traffic, sent, billing);
         target.awaitCounted();
         CheckReport check = CheckReport.compare(target.client(), expected, plan.checkedAdvertisers(), periods);

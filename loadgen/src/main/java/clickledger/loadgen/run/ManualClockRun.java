@@ -53,7 +53,7 @@ final class ManualClockRun {
     private void step(long fromMs, long toMs, long first, long end) {
         Crew crew = new Crew(sender::fail);
         sender.startAttempts(crew, first, end, _ -> System.nanoTime(), () -> true);
-        crew.start("verdicts", () -> sender.sendVerdicts(fromMs, toMs, System.nanoTime()));
+        crew.start("verdicts", () -> sender.sendVerdicts(fromMs, toMs, System::nanoTime));
         crew.join();
         sender.awaitConfirmed();
     }

@@ -9,12 +9,17 @@ package clickledger.loadgen.run;
 public record Progress(
         String phase, long offsetMs, long durationMs, long confirmed, long backlog, double p99Ms, long watermarkLagMs) {
 
+    /** What follows the sending, and reports no progress. */
+    public enum Step {
+        SEALING,
+        CHECKING
+    }
+
     /** Follows a run from its own thread, and so must be quick. */
     public interface Listener {
         /** Returns whether to go on. A run that is stopped still finishes its requests and checks what it sent. */
         boolean advanced(Progress progress);
 
-        /** The run begins something that reports no progress, such as sealing. */
-        default void began(String step) {}
+        void began(Step step);
     }
 }

@@ -54,7 +54,7 @@ final class RealTimeRun {
         for (long fromMs = 0; fromMs < schedule.durationMs() && goOn() && !sender.failed(); ) {
             long toMs = Math.min(schedule.durationMs(), fromMs + VERDICT_INTERVAL_MS);
             Pace.sleepUntil(at(toMs));
-            sender.sendVerdicts(fromMs, toMs, at(toMs));
+            sender.sendVerdicts(fromMs, toMs, () -> at(toMs));
             verdictsUntilMs = toMs;
             fromMs = toMs;
         }

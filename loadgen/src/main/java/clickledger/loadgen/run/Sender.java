@@ -68,12 +68,13 @@ final class Sender {
     }
 
     /** Sends now the verdicts that are due from one offset to another. */
-    void sendVerdicts(long fromMs, long toMs, long dueNs) {
+    void sendVerdicts(long fromMs, long toMs, LongSupplier requestDueNs) {
         String phase = traffic.schedule().stretchAt(fromMs).phase();
         TrafficWriter writer = new TrafficWriter(traffic, sending.format());
         Batch.Builder batch = new Batch.Builder(Batch.Kind.VERDICTS);
         Runnable flush = () -> {
             if (batch.size() > 0 && !failed()) {
+                long dueNs = requestDueNs.getAsLong();
                 send(batch.build(), result -> meter.verdictsConfirmed(phase, dueNs, result));
             }
         };
