@@ -109,7 +109,9 @@ public final class RaftHost implements ReplicaHost {
 
     @Override
     public List<ReplicaReport> reports() {
-        return keepers.values().stream().map(ReplicaKeeper::report).toList();
+        return keepers.values().stream()
+                .flatMap(keeper -> keeper.report().stream())
+                .toList();
     }
 
     @Override
@@ -157,7 +159,7 @@ public final class RaftHost implements ReplicaHost {
     private void begin() {
         FileSource.serve(services, keepers::get);
         services.transport().serve(Membership.Invite.class, (_, invite) -> {
-            keep(invite.shard()).invited();
+            keep(invite.shard(), true).invited();
             return CompletableFuture.completedFuture(Done.DONE);
         });
         services.space().measure();
@@ -166,7 +168,7 @@ public final class RaftHost implements ReplicaHost {
             if (founds
                     || folder(shard).exists()
                     || services.identity().mark(shard).get().isPresent()) {
-                keep(shard);
+                keep(shard, false);
             }
         }
         chores.execute(this::judgeDisk);
@@ -176,7 +178,7 @@ public final class RaftHost implements ReplicaHost {
         every(200, new Scrubber(services, keepers.values())::step);
     }
 
-    private synchronized ReplicaKeeper keep(ShardId shard) {
+    private synchronized ReplicaKeeper keep(ShardId shard, boolean invited) {
         if (chores.isShutdown()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + services.self() + " is stopping");
         }
@@ -184,7 +186,7 @@ public final class RaftHost implements ReplicaHost {
         if (known != null) {
             return known;
         }
-        ReplicaKeeper keeper = new ReplicaKeeper(services, shard, () -> factories.apply(shard), spread);
+        ReplicaKeeper keeper = new ReplicaKeeper(services, shard, () -> factories.apply(shard), spread, invited);
         keepers.put(shard, keeper);
         keeper.finished.thenRun(() -> keepers.remove(shard, keeper));
         keeper.start(diskJudged);
@@ -254,7 +256,7 @@ public final class RaftHost implements ReplicaHost {
         services.peers().nodes().stream()
                 .flatMap(node -> node.replicas().stream())
                 .filter(replica -> replica.leading() && replica.voters().contains(services.self()))
-                .forEach(replica -> keep(replica.shard()));
+                .forEach(replica -> keep(replica.shard(), false));
     }
 
     private boolean isFounder(ShardId shard) {

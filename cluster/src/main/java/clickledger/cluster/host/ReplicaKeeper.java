@@ -7,6 +7,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,9 +43,16 @@ final class ReplicaKeeper {
     private final CompletableFuture<Ending> closed = new CompletableFuture<>();
     private volatile @Nullable ReplicaRun run;
     private volatile long invitedMs = NodeServices.elapsedMs() - Membership.INVITATION_MS;
+    private volatile boolean inTransit;
     private long pauseMs = FIRST_PAUSE_MS;
 
-    ReplicaKeeper(NodeServices services, ShardId shard, Supplier<Replica.Factory> factory, LeaderSpread spread) {
+    ReplicaKeeper(
+            NodeServices services,
+            ShardId shard,
+            Supplier<Replica.Factory> factory,
+            LeaderSpread spread,
+            boolean inTransit) {
+        this.inTransit = inTransit;
         this.services = services;
         this.shard = shard;
         this.factory = factory;
@@ -82,9 +90,15 @@ final class ReplicaKeeper {
                 : current.handle(request);
     }
 
-    ReplicaReport report() {
+    /** Nothing for a replica that has yet to serve after a move here, or is leaving: the node is no less ready for it. */
+    Optional<ReplicaReport> report() {
         ReplicaRun current = run;
-        return current == null ? new ReplicaReport(shard, false, false, 0, -1, List.of()) : current.report();
+        ReplicaReport report =
+                current == null ? new ReplicaReport(shard, false, false, 0, -1, List.of()) : current.report();
+        if (report.serving()) {
+            inTransit = false;
+        }
+        return inTransit ? Optional.empty() : Optional.of(report);
     }
 
     void close() {
@@ -106,6 +120,7 @@ final class ReplicaKeeper {
                     case Ending.Retired(String why) -> recovery.retire(why);
                     case Ending.Removed _ -> {
                         LOG.info("{} has no replica on this node any more, so its folder is deleted", shard);
+                        inTransit = true;
                         folder.delete();
                         services.identity().mark(shard).reset(null);
                         return;

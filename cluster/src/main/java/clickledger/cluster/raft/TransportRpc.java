@@ -86,8 +86,11 @@ final class TransportRpc implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         promises.keepBallot();
-        return RequestVoteReplyProto.parseFrom(
-                await(request.getServerRequest(), RaftCall.Kind.VOTE, request.toByteArray()));
+        byte[] reply = await(request.getServerRequest(), RaftCall.Kind.VOTE, request.toByteArray());
+        // A removed member would close itself on this hint. It learns of its removal by asking the leader instead.
+        return RequestVoteReplyProto.parseFrom(reply).toBuilder()
+                .clearShouldShutdown()
+                .build();
     }
 
     @Override
