@@ -15,7 +15,9 @@ public final class ManualLoop implements Loop {
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::atMs).thenComparingLong(Task::order));
     private final List<Runnable> held = new ArrayList<>();
+    private final List<Runnable> heldQueries = new ArrayList<>();
     private boolean holding;
+    private boolean holdingQueries;
     private long nowMs;
     private long scheduled;
 
@@ -36,6 +38,15 @@ public final class ManualLoop implements Loop {
         if (!hold) {
             held.forEach(this::execute);
             held.clear();
+        }
+    }
+
+    /** While true, queries wait, as behind other slow ones. */
+    public void holdQueries(boolean hold) {
+        holdingQueries = hold;
+        if (!hold) {
+            heldQueries.forEach(this::execute);
+            heldQueries.clear();
         }
     }
 
@@ -68,7 +79,11 @@ public final class ManualLoop implements Loop {
     @Override
     public <T> CompletableFuture<T> query(Callable<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        execute(() -> complete(result, work));
+        if (holdingQueries) {
+            heldQueries.add(() -> complete(result, work));
+        } else {
+            execute(() -> complete(result, work));
+        }
         return result;
     }
 

@@ -2,6 +2,7 @@ package clickledger.storage.runs;
 
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.store.Row;
@@ -16,6 +17,8 @@ import java.util.function.Consumer;
 final class PackedRun implements Run {
     /** A publish's slot: its watermark, when it was recorded, and the position and length of its whole record. */
     static final int PUBLISH_BYTES = 28;
+
+    private static final int COPY_BYTES = 64 << 10;
 
     private static final int RECORDED_AT = 8;
     private static final int RECORD_POSITION = 16;
@@ -90,6 +93,17 @@ final class PackedRun implements Run {
             }
         }
         return found;
+    }
+
+    /** A run's bytes follow from its entries, so this gives the file that merging it alone would. */
+    PackedRun copyTo(FileStore store, String name) {
+        CheckedFile source = file.file();
+        try (CheckedFile.Writer copy = new CheckedFile.Writer(store, name)) {
+            while (copy.position() < source.length()) {
+                copy.write(source.read(copy.position(), (int) Math.min(COPY_BYTES, source.length() - copy.position())));
+            }
+            return new PackedRun(new CheckedFile(store, copy.finish()), summary);
+        }
     }
 
     @Override

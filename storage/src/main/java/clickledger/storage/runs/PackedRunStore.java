@@ -47,8 +47,12 @@ public final class PackedRunStore implements RunStore {
     public Run merge(List<Run> runs) {
         long firstPublish = runs.getFirst().summary().firstPublish();
         long lastPublish = runs.getLast().summary().lastPublish();
+        String name = "publishes-" + firstPublish + "-" + lastPublish + ".run";
+        if (runs.size() == 1) {
+            return ((PackedRun) runs.getFirst()).copyTo(files, name);
+        }
         long entries = runs.stream().mapToLong(run -> run.summary().entries()).sum();
-        try (RunWriter writer = new RunWriter(files, "publishes-" + firstPublish + "-" + lastPublish + ".run")) {
+        try (RunWriter writer = new RunWriter(files, name)) {
             for (RowCursor merged = MergedCursor.over(runs); merged.next(); ) {
                 writer.add(merged.row());
             }

@@ -59,7 +59,7 @@ public final class LedgerBenchmark {
         FileStore files = new DiskFileStore(Files.createDirectories(Path.of(args[0])));
         if (args[1].equals("write")) {
             for (Traffic traffic : Traffic.values()) {
-                new LedgerBenchmark(files).write(traffic, 36, 800_000, 1000);
+                new LedgerBenchmark(files).write(traffic, 32, 900_000, 1000);
             }
         } else {
             LedgerBenchmark day = new LedgerBenchmark(files);

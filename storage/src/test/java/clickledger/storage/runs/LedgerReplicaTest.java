@@ -90,9 +90,14 @@ class LedgerReplicaTest {
     }
 
     @Test
-    void aReadWaitsForAPublishThatIsStillBeingSorted() {
+    void onlyANewLeaderWaitsForAPublishThatIsStillBeingSorted() {
         shard.loop().holdBackground(true);
         send(NOON_MS + 1, CLICK);
+        assertThat(shard.status().watermarkMs()).isEqualTo(NOON_MS);
+        assertThat(counts().windows()).isEmpty();
+
+        shard.replica().leadershipChanged(false);
+        shard.replica().leadershipChanged(true);
         CompletableFuture<?> status = shard.replica().handle(new CountReads.ReadStatus());
         shard.loop().run(1000);
         assertThat(status).isNotDone();
@@ -200,6 +205,26 @@ class LedgerReplicaTest {
         assertThat(shard.files().list()).hasSize(shard.status().runs()).hasSizeLessThan(16);
         assertThat(shard.checkpoint.index()).isGreaterThan(shard.log.size() - 20);
         assertThat(counts().windows().getFirst().revision()).isEqualTo(1000);
+    }
+
+    @Test
+    void aMergedFileOutlivesTheReadsThatUseIt() {
+        for (int i = 1; i <= 6; i++) {
+            send(NOON_MS + i, CLICK);
+        }
+        List<String> before = shard.files().list();
+        shard.loop().holdQueries(true);
+        CompletableFuture<?> read =
+                shard.replica().handle(new EntryReads.ReadEntries(17, null, TimeRange.ALL, null, Page.first(100)));
+        for (int i = 7; i <= 12; i++) {
+            send(NOON_MS + i, CLICK);
+        }
+        shard.loop().holdQueries(false);
+        assertThat(((EntryReads.Entries) shard.await(read)).entries()).hasSize(6);
+
+        send(NOON_MS + 13, CLICK);
+        send(NOON_MS + 14, CLICK);
+        assertThat(shard.files().list()).doesNotContainAnyElementsOf(before);
     }
 
     @Test

@@ -18,8 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * Carries out, in log order and off the loop, what {@link Positions} has decided: it makes drafts into runs and chain
- * links, closes periods, and saves checkpoints. It may trail the log by a moment, so reads wait until it is
- * {@link #settled}.
+ * links, closes periods, and saves checkpoints. It may trail the log by a moment; see {@link #settled}.
  */
 final class Books {
     private static final int MAX_UNFINISHED_STEPS = 4;

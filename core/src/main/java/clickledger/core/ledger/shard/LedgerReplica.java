@@ -104,6 +104,7 @@ public final class LedgerReplica implements Replica {
     public void leadershipChanged(boolean leading) {
         stopLeading();
         if (leading) {
+            reads.lead();
             intake = new Intake(context, positions, pace, books::lags);
         }
     }

@@ -8,6 +8,7 @@ import clickledger.core.ledger.read.EntryQueries;
 import clickledger.core.ledger.read.InvoiceQueries;
 import clickledger.core.ledger.read.View;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -20,6 +21,7 @@ final class ReadDesk {
     private final Positions positions;
     private final Books books;
     private final Rankings rankings;
+    private CompletableFuture<?> inherited = CompletableFuture.completedFuture(null);
 
     ReadDesk(ReplicaContext context, Positions positions, Books books) {
         this.context = context;
@@ -47,8 +49,19 @@ final class ReadDesk {
         };
     }
 
-    private CompletableFuture<?> current() {
-        return context.readBarrier().thenCompose(_ -> books.settled());
+    /** Called when this replica begins to lead. */
+    void lead() {
+        inherited = books.settled();
+    }
+
+    /**
+     * Completes when the shelf's view is at least as new as any that was ever shown. Only a leader shows anything, so it
+     * need not wait for the publishes of its own term, but an earlier leader may have shown all the others.
+     */
+    private CompletableFuture<Done> current() {
+        return context.readBarrier()
+                .thenCompose(passed ->
+                        inherited.isDone() ? inherited.thenApply(_ -> passed) : inherited.thenCompose(_ -> current()));
     }
 
     private <T> CompletableFuture<T> query(Function<View, T> read) {

@@ -70,8 +70,10 @@ final class SealDesk {
         requireWellFormed(request.adjustments());
         LedgerCommand command =
                 new LedgerCommand.Correct(request.period(), request.round(), request.basedOn(), request.adjustments());
-        return context.propose(Wire.encode(command))
-                .thenApply(_ -> new Sealing.Adjusted(positions.adjustments(request.period())));
+        return context.propose(Wire.encode(command)).thenCompose(_ -> {
+            Sealing.Adjusted adjusted = new Sealing.Adjusted(positions.adjustments(request.period()));
+            return books.settled().thenApply(_ -> adjusted);
+        });
     }
 
     CompletableFuture<Sealing.ClosedPeriod> close(Sealing.ClosePeriod request) {
