@@ -17,9 +17,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CancellationException;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBChunkedResult;
+import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
+import org.duckdb.DuckDBPreparedStatement;
+import org.duckdb.DuckDBReadableVector;
 
 /**
  * A throwaway embedded DuckDB, held to its limits, which loads nothing from the network. Its SQL may name values as
@@ -31,9 +37,31 @@ public final class Database implements AutoCloseable {
         void read(ResultSet row) throws SQLException;
     }
 
+    /** The values are in the table once this is closed. */
+    record Column(Connection connection, DuckDBAppender appender) implements AutoCloseable {
+        void append(long value) {
+            try {
+                appender.beginRow().append(value).endRow();
+            } catch (SQLException e) {
+                throw failure(e);
+            }
+        }
+
+        @Override
+        public void close() {
+            try (connection;
+                    appender) {
+                // Closing alone would hide a failure to store the last values.
+                appender.flush();
+            } catch (SQLException e) {
+                throw failure(e);
+            }
+        }
+    }
+
     private static final Pattern NAME = Pattern.compile("\\$\\{(\\w+)}");
 
-    private final Connection connection;
+    private final DuckDBConnection connection;
     private final Map<String, String> values = new HashMap<>();
 
     public Database(Limits limits, Path spillFolder) {
@@ -46,7 +74,7 @@ public final class Database implements AutoCloseable {
         settings.setProperty("preserve_insertion_order", "false");
         settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
         try {
-            connection = new DuckDBDriver().connect("jdbc:duckdb:", settings);
+            connection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
         } catch (SQLException e) {
             throw failure(e);
         }
@@ -54,6 +82,8 @@ public final class Database implements AutoCloseable {
         execute("SET max_temp_directory_size = '" + limits.spillBytes() + "B'");
         // Each file is read once or twice from start to end, and the page cache holds it anyway.
         execute("SET enable_external_file_cache = false");
+        // With the default, the other threads stall while Java reads a result.
+        execute("SET streaming_buffer_size = '16MB'");
     }
 
     /** The text of a SQL file of this package. */
@@ -105,6 +135,39 @@ public final class Database implements AutoCloseable {
         }
     }
 
+    /** Gives each value of a result that has one {@code BIGINT} column, with far less work a row than {@link #query}. */
+    void stream(String sql, LongConsumer into) {
+        requireRunning();
+        try (DuckDBPreparedStatement statement = connection.prepare(expand(sql));
+                DuckDBChunkedResult result = statement.query()) {
+            long[] values = new long[0];
+            while (result.nextChunk()) {
+                DuckDBReadableVector column = result.chunk().vector(0);
+                int count = (int) column.rowCount();
+                values = count > values.length ? new long[count] : values;
+                for (int row = 0; row < count; row++) {
+                    values[row] = column.getLong(row);
+                }
+                // A loop of its own, so that the consumer's cache misses overlap.
+                for (int row = 0; row < count; row++) {
+                    into.accept(values[row]);
+                }
+            }
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Opens a table of one {@code BIGINT} column for writing, also while a result is being read. */
+    Column appendTo(String table) {
+        try {
+            DuckDBConnection own = connection.duplicate();
+            return new Column(own, own.createAppender(table));
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
     /** The one value of a query's result. */
     public long number(String sql) {
         long[] value = new long[1];
@@ -122,10 +185,14 @@ public final class Database implements AutoCloseable {
     }
 
     private Statement statement() throws SQLException {
+        requireRunning();
+        return connection.createStatement();
+    }
+
+    private static void requireRunning() {
         if (Thread.currentThread().isInterrupted()) {
             throw new CancellationException("the recount was stopped");
         }
-        return connection.createStatement();
     }
 
     private String expand(String sql) {

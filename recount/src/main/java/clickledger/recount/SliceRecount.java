@@ -1,7 +1,6 @@
 package clickledger.recount;
 
 import static clickledger.recount.PeriodBorders.DAY_MS;
-import static clickledger.recount.PeriodBorders.HORIZON_MS;
 
 import clickledger.recount.Segment.Kind;
 import java.util.ArrayList;
@@ -14,8 +13,8 @@ import java.util.Set;
  * table {@code corrections}. It reads older files only where a row that it has already found points to them.
  */
 final class SliceRecount {
-    /** With fewer billed rows than one in so many earlier ones, suspecting them all costs less than a search. */
-    private static final int SEARCH_PAYS_RATIO = 20;
+    /** Each range scans all gathered rows, unless they are sorted so that it can skip those of the others. */
+    private static final int MAX_RANGES_UNSORTED = 4;
 
     private final Database database;
     private final ProvenArchive archive;
@@ -41,7 +40,7 @@ final class SliceRecount {
         database.set("verdicts", archive.table(Kind.VERDICTS, recentVerdicts));
         database.execute(Database.script("histories"));
         List<Segment> own = archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs);
-        findSuspects(own);
+        new Suspects(database, archive, limits, endMs).find(fromMs, lastMs);
         database.execute(Database.script("judged"));
         load(Kind.VERDICTS, recentVerdicts);
         load(Kind.ATTEMPTS, own);
@@ -52,38 +51,6 @@ final class SliceRecount {
                 database.number("SELECT count(*) FROM corrections WHERE voided = 0"),
                 database.number("SELECT count(*) FROM corrections WHERE conflict"),
                 unmatched);
-    }
-
-    /** Suspects at least every billed id that has another attempt within the horizon, or a recent verdict. */
-    private void findSuspects(List<Segment> own) {
-        List<Segment> earlier = archive.overlapping(Kind.ATTEMPTS, fromMs - HORIZON_MS, lastMs).stream()
-                .filter(segment -> segment.lastStampMs() < fromMs)
-                .toList();
-        database.execute("CREATE TABLE hashes AS SELECT id_hash, false AS billed FROM recent_verdicts");
-        // Before the period's end nearly every attempt is billed to it, so the times aren't worth reading.
-        addHashes(own.stream().filter(segment -> segment.lastStampMs() < endMs).toList(), "true");
-        addHashes(
-                own.stream().filter(segment -> segment.lastStampMs() >= endMs).toList(),
-                "is_billed(stamp_ms, event_time_ms)");
-        long earlierRows = earlier.stream().mapToLong(Segment::rows).sum();
-        if (database.number("SELECT count(*) FROM hashes WHERE billed") * SEARCH_PAYS_RATIO <= earlierRows) {
-            database.execute("INSERT INTO suspects SELECT id_hash FROM hashes WHERE billed");
-        } else {
-            addHashes(earlier, "false");
-            forEachRange(
-                    limits.rangesOfHashes(database.number("SELECT count(*) FROM hashes")), () -> database.execute("""
-                            INSERT INTO suspects
-                            SELECT id_hash FROM hashes WHERE id_hash % ${ranges} = ${range}
-                            GROUP BY id_hash HAVING count(*) > 1 AND bool_or(billed)
-                            """));
-        }
-        database.execute("DROP TABLE hashes");
-    }
-
-    private void addHashes(List<Segment> segments, String billed) {
-        database.set("attempts", archive.table(Kind.ATTEMPTS, segments));
-        database.set("billed", billed);
-        database.execute("INSERT INTO hashes SELECT hash(click_id), ${billed} FROM ${attempts}");
     }
 
     private void loadUntilSettled() {
@@ -122,27 +89,27 @@ final class SliceRecount {
 
     /** Applies the rules to the gathered rows, and returns the number of unmatched verdicts. */
     private long judge() {
-        long[] unmatched = new long[1];
-        forEachRange(limits.rangesOfHistory(historyRows()), () -> {
+        long ranges = limits.rangesOfHistory(historyRows());
+        if (ranges > MAX_RANGES_UNSORTED) {
+            database.execute("""
+                    CREATE OR REPLACE TABLE attempt_history AS FROM attempt_history ORDER BY id_hash;
+                    CREATE OR REPLACE TABLE verdict_history AS FROM verdict_history ORDER BY id_hash;
+                    """);
+        }
+        long unmatched = 0;
+        for (HashRange range : HashRange.split(ranges)) {
+            range.select(database);
             database.execute(Database.script("judge-attempts"));
             if (!verdictsLoaded.isEmpty()) {
                 database.execute(Database.script("judge-verdicts"));
-                unmatched[0] += database.number(Database.script("unmatched"));
+                unmatched += database.number(Database.script("unmatched"));
             }
-        });
-        return unmatched[0];
+        }
+        return unmatched;
     }
 
     private long historyRows() {
         return database.number(
                 "SELECT (SELECT count(*) FROM attempt_history) + (SELECT count(*) FROM verdict_history)");
-    }
-
-    private void forEachRange(long ranges, Runnable work) {
-        database.set("ranges", ranges + "::UBIGINT");
-        for (long range = 0; range < ranges; range++) {
-            database.set("range", range + "::UBIGINT");
-            work.run();
-        }
     }
 }

@@ -1,14 +1,14 @@
 -- Only an id that repeats or has a verdict can differ from one plain click. Such ids are found by their hash, and
 -- all that is known of them is gathered here. A collision only gathers more: what follows compares the ids themselves.
-CREATE TABLE suspects (id_hash UBIGINT);
+CREATE TABLE suspects (id_hash BIGINT);
 CREATE TABLE attempt_history (
-    id_hash UBIGINT, click_id VARCHAR, position BIGINT, stamp_ms BIGINT,
+    id_hash BIGINT, click_id VARCHAR, position BIGINT, stamp_ms BIGINT,
     advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, cost_micros BIGINT);
 CREATE TABLE verdict_history (
-    id_hash UBIGINT, click_id VARCHAR, position BIGINT, stamp_ms BIGINT,
+    id_hash BIGINT, click_id VARCHAR, position BIGINT, stamp_ms BIGINT,
     verdict_id VARCHAR, is_void BOOLEAN, event_time_ms BIGINT);
 
 -- A verdict acts, or ends its wait, at most a day after its stamp.
 CREATE TABLE recent_verdicts AS
-    SELECT hash(click_id) AS id_hash, stamp_ms FROM ${verdicts}
+    SELECT hash_of(click_id) AS id_hash, stamp_ms FROM ${verdicts}
     WHERE stamp_ms >= ${from_ms} - day_ms() AND stamp_ms < ${to_ms};

@@ -10,7 +10,7 @@ CREATE OR REPLACE TABLE tries AS
             SELECT *, coalesce(
                 stamp_ms - lag(stamp_ms) OVER (PARTITION BY click_id ORDER BY position) > horizon_ms(), true) AS is_click
             FROM attempt_history
-            WHERE id_hash % ${ranges} = ${range}));
+            WHERE ${in_range}));
 
 INSERT INTO corrections
 SELECT advertiser_id, ad_id, event_time_ms, -1, 0, -cost_micros,

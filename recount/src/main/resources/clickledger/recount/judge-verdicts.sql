@@ -9,7 +9,7 @@ CREATE OR REPLACE TABLE fresh AS
             min(CASE WHEN is_void THEN stamp_ms END) OVER later AS next_void_ms,
             min(CASE WHEN NOT is_void THEN stamp_ms END) OVER later AS next_retraction_ms
         FROM verdict_history
-        WHERE id_hash % ${ranges} = ${range}
+        WHERE ${in_range}
         WINDOW
             earlier AS (PARTITION BY click_id, verdict_id ORDER BY position
                 ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING),

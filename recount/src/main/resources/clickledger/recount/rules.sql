@@ -15,6 +15,8 @@ CREATE MACRO is_billed(stamp_ms, event_time_ms) AS
     in_slice(stamp_ms) AND event_time_ms < ${end_ms}
     AND (event_time_ms >= ${start_ms} OR stamp_ms >= ${previous_cut_ms});
 
+CREATE MACRO hash_of(click_id) AS (hash(click_id) >> 1)::BIGINT;
+
 CREATE MACRO partition_of(advertiser_id) AS advertiser_id % 1000003 * 618041 % 1000003 % 512;
 
 -- The weight of a window in the digest that is compared with the ledger's.

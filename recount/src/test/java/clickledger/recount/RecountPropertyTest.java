@@ -75,7 +75,7 @@ class RecountPropertyTest {
         List<Segment> manifest = TestArchive.write(log, folder, () -> 1 + random.nextInt(many ? 1500 : 1));
         Model model = new Model(log, NEW_YORK, borders.graceMs());
 
-        Limits limits = new Limits(1, 256 << 20, 256 << 20, many ? 60_000 : 1000);
+        Limits limits = new Limits(1, 256 << 20, 256 << 20, many ? 1_500_000 - seed % 3 * 500_000 : 50_000);
         try (PeriodRecount recount = new PeriodRecount(borders, folder::resolve, limits, folder)) {
             if (random.nextBoolean()) {
                 recount.advance(manifest, anchor(borders));

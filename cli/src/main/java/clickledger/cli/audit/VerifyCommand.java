@@ -21,7 +21,6 @@ public final class VerifyCommand implements Callable<Integer> {
     private record Report(List<Verified> periods) {}
 
     private static final long SPILL_BYTES = 1L << 40;
-    private static final long BYTES_A_THREAD = 256L << 20;
 
     @Mixin
     private Output output;
@@ -52,10 +51,8 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        long memoryBytes = Math.max(BYTES_A_THREAD, (long) memoryMib << 20);
-        int threads =
-                Math.clamp(memoryBytes / BYTES_A_THREAD, 1, Runtime.getRuntime().availableProcessors());
-        List<Verified> periods = new Verifier(new Limits(threads, memoryBytes, SPILL_BYTES), scratch).verify(folders);
+        Limits limits = new Limits(Runtime.getRuntime().availableProcessors(), (long) memoryMib << 20, SPILL_BYTES);
+        List<Verified> periods = new Verifier(limits, scratch).verify(folders);
         String found = periods.getLast().sealHash();
         if (sealHash != null && !sealHash.equalsIgnoreCase(found)) {
             throw new BrokenArchiveException("seal.json", "has the hash " + found + ", not " + sealHash);

@@ -1,0 +1,68 @@
+package clickledger.recount;
+
+import static clickledger.recount.PeriodBorders.HORIZON_MS;
+
+import clickledger.recount.Segment.Kind;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Fills the table {@code suspects} with the hash of every billed attempt whose id has an earlier attempt within the
+ * horizon or a recent verdict, and with a few others.
+ */
+record Suspects(Database database, ProvenArchive archive, Limits limits, long periodEndMs) {
+    /** With fewer billed rows than one in so many earlier ones, suspecting them all costs less than a search. */
+    private static final int SEARCH_PAYS_RATIO = 20;
+
+    private static final String BILLED = "is_billed(stamp_ms, event_time_ms)";
+
+    void find(long fromMs, long lastMs) {
+        List<Segment> horizon = archive.overlapping(Kind.ATTEMPTS, fromMs - HORIZON_MS, lastMs);
+        List<Segment> earlier = endingBetween(horizon, Long.MIN_VALUE, fromMs);
+        // Before the period's end nearly every attempt is billed to it, so the times aren't worth reading.
+        List<Segment> day = endingBetween(horizon, fromMs, periodEndMs);
+        List<Segment> grace = endingBetween(horizon, Math.max(fromMs, periodEndMs), Long.MAX_VALUE);
+        HashRange.split(1).getFirst().select(database);
+        if (day.isEmpty()
+                && database.number("SELECT count(*) FROM " + hashes(grace, BILLED)) * SEARCH_PAYS_RATIO <= rows(earlier)) {
+            database.execute("INSERT INTO suspects FROM " + hashes(grace, BILLED));
+            return;
+        }
+        long rows = rows(horizon) + database.number("SELECT count(*) FROM recent_verdicts");
+        long ranges = limits.rangesOfHashes(rows);
+        for (HashRange range : HashRange.split(ranges)) {
+            range.select(database);
+            try (SeenHashes seen = new SeenHashes(rows / ranges);
+                    Database.Column suspects = database.appendTo("suspects")) {
+                LongConsumer note = hash -> seen.add(hash);
+                LongConsumer check = hash -> {
+                    if (seen.add(hash)) {
+                        suspects.append(hash);
+                    }
+                };
+                // Of two billed attempts either may come second; everything else must come before both.
+                database.stream("SELECT id_hash FROM recent_verdicts WHERE ${in_range}", note);
+                database.stream("FROM " + hashes(earlier, "true"), note);
+                database.stream("FROM " + hashes(grace, "NOT " + BILLED), note);
+                database.stream("FROM " + hashes(day, "true"), check);
+                database.stream("FROM " + hashes(grace, BILLED), check);
+            }
+        }
+    }
+
+    /** SQL for the hashes in the selected range, good until the next call. */
+    private String hashes(List<Segment> segments, String filter) {
+        database.set("attempts", archive.table(Kind.ATTEMPTS, segments));
+        return "(FROM (SELECT hash_of(click_id) AS id_hash FROM ${attempts} WHERE " + filter + ") WHERE ${in_range})";
+    }
+
+    private static List<Segment> endingBetween(List<Segment> segments, long fromMs, long toMs) {
+        return segments.stream()
+                .filter(segment -> segment.lastStampMs() >= fromMs && segment.lastStampMs() < toMs)
+                .toList();
+    }
+
+    private static long rows(List<Segment> segments) {
+        return segments.stream().mapToLong(Segment::rows).sum();
+    }
+}

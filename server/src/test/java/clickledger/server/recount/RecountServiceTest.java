@@ -1,0 +1,163 @@
+package clickledger.server.recount;
+
+import static clickledger.core.model.BillingCalendar.DAY_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.archive.ArchivedSegment;
+import clickledger.core.archive.Manifest;
+import clickledger.core.archive.ReadManifest;
+import clickledger.core.ids.RawSegment;
+import clickledger.core.ids.SegmentInfo;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.Sealing.Ad;
+import clickledger.core.ledger.Sealing.PartitionSum;
+import clickledger.core.ledger.Sealing.WindowSum;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.Partitions;
+import clickledger.core.periods.Recounting;
+import clickledger.core.periods.Seal;
+import clickledger.core.periods.WindowDigest;
+import clickledger.core.replica.ShardId;
+import clickledger.recount.Limits;
+import clickledger.storage.archive.ParquetArchive;
+import clickledger.storage.disk.DiskFileStore;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecountServiceTest {
+    private static final ShardId SHARD = ShardId.click(0);
+    private static final int PERIOD = 21_000;
+    private static final long START_MS = PERIOD * DAY_MS;
+    private static final long CUT_MS = START_MS + DAY_MS;
+    private static final long MAX_COST = 1_000_000_000_000L;
+
+    private final List<ArchivedSegment> segments = new ArrayList<>();
+    private final List<Long> missing = new ArrayList<>();
+    private final List<String> damaged = new CopyOnWriteArrayList<>();
+    private long archivedThroughMs = CUT_MS;
+    private DiskFileStore store;
+    private RecountService service;
+
+    @BeforeEach
+    void start(@TempDir Path folder) {
+        store = new DiskFileStore(folder.resolve("archive"));
+        service = new RecountService(
+                BillingCalendar.of(ZoneOffset.UTC, 0, START_MS),
+                new Archives(),
+                new Limits(1, 1 << 28, 1 << 28),
+                folder.resolve("scratch"));
+    }
+
+    @AfterEach
+    void stop() {
+        service.close();
+        store.close();
+    }
+
+    @Test
+    void partitionsAndDigestsLikeTheLedgerAtTheLargestValues() {
+        archive("a", Long.MAX_VALUE, START_MS + 61_000);
+        Amounts one = new Amounts(1, 0, BigInteger.valueOf(MAX_COST));
+        assertThat(result().partitions())
+                .containsExactly(new PartitionSum(
+                        Partitions.ofAdvertiser(Long.MAX_VALUE),
+                        one,
+                        WindowDigest.of(Long.MAX_VALUE, Long.MAX_VALUE, START_MS + 60_000, 1, 0, MAX_COST)));
+        Recounting.RecountWindows request =
+                new Recounting.RecountWindows(SHARD, PERIOD, List.of(new Ad(Long.MAX_VALUE, Long.MAX_VALUE)));
+        assertThat(service.windows(request).join().windows())
+                .containsExactly(new WindowSum(Long.MAX_VALUE, Long.MAX_VALUE, PERIOD * 1440 + 1, one));
+    }
+
+    @Test
+    void goesOnFromWhatItPreparedAndNamesTheSegmentsThatItRead() {
+        archive("long ago", 1, START_MS - 9 * DAY_MS);
+        archive("a", 1, START_MS);
+        archivedThroughMs = START_MS + 1000;
+        service.prepare(new Recounting.Prepare(SHARD, PERIOD)).join();
+        archive("a", 1, START_MS + 1000);
+        archivedThroughMs = CUT_MS;
+        Recounting.Result result = result();
+        assertThat(result.partitions()).singleElement().matches(sum -> sum.total().clicks() == 1);
+        assertThat(result.duplicates()).isEqualTo(1);
+        assertThat(result.archive().cutPosition()).isEqualTo(3);
+        assertThat(result.archive().attempts()).containsExactly(new Seal.Segments(1, 2));
+    }
+
+    @Test
+    void refusesUntilThisReplicaHoldsEverythingBeforeTheCut() {
+        archive("a", 1, START_MS);
+        archivedThroughMs = CUT_MS - 1;
+        assertThatThrownBy(this::result).hasMessageContaining("archived only up to 2027-07-01T23:59:59.999Z");
+        archivedThroughMs = CUT_MS;
+        missing.add(0L);
+        assertThatThrownBy(this::result).hasMessageContaining("still lacks 1 segments");
+        missing.clear();
+        assertThat(result().partitions()).hasSize(1);
+    }
+
+    @Test
+    void reportsADamagedFileAndGivesNoResult() throws IOException {
+        archive("a", 1, START_MS);
+        String name = store.list().getFirst();
+        Files.write(store.directory().resolve(name), new byte[] {1});
+        assertThatThrownBy(this::result).hasMessageContaining(name + " has changed");
+        assertThat(damaged).containsExactly(name);
+    }
+
+    /** Each request waits for the recount, for a while. */
+    private Recounting.Result result() {
+        Recounting.Result result = null;
+        while (result == null) {
+            result = service.recount(new Recounting.Recount(SHARD, PERIOD)).join().result();
+        }
+        return result;
+    }
+
+    private void archive(String clickId, long advertiserAndAd, long stampMs) {
+        SegmentInfo info = new SegmentInfo(segments.size(), segments.size(), 1, 0, stampMs, stampMs);
+        Attempt attempt = new Attempt(clickId, advertiserAndAd, advertiserAndAd, stampMs, MAX_COST, null);
+        segments.add(new ParquetArchive().write(store, SHARD, new OneAttempt(info, attempt)));
+    }
+
+    private record OneAttempt(SegmentInfo info, Attempt attempt) implements RawSegment {
+        @Override
+        public void scan(Visitor visitor) {
+            AttemptRows row = new AttemptRows(AttemptRows.pack(List.of(attempt)));
+            row.next();
+            visitor.attempt(info.firstPosition(), info.firstStampMs(), row);
+        }
+    }
+
+    private final class Archives implements LocalArchives {
+        @Override
+        public CompletableFuture<Manifest> manifest(ShardId shard, ReadManifest page) {
+            return CompletableFuture.completedFuture(
+                    new Manifest(List.copyOf(segments), List.copyOf(missing), archivedThroughMs, false));
+        }
+
+        @Override
+        public Path file(ShardId shard, String name) {
+            return store.directory().resolve(name);
+        }
+
+        @Override
+        public void reportDamage(ShardId shard, String name) {
+            damaged.add(name);
+        }
+    }
+}
