@@ -78,6 +78,7 @@ public final class Database implements AutoCloseable {
         } catch (SQLException e) {
             throw failure(e);
         }
+        UnpackedLibrary.delete();
         // As a connection property, this one is ignored.
         execute("SET max_temp_directory_size = '" + limits.spillBytes() + "B'");
         // Each file is read once or twice from start to end, and the page cache holds it anyway.

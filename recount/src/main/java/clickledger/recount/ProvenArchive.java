@@ -80,36 +80,22 @@ final class ProvenArchive {
      * positions once. Older segments were proven so for their own period, and their hashes show them unchanged.
      */
     void proveWhole(Database database, long firstMs, long lastMs) {
-        List<Segment> unproven = new ArrayList<>();
-        Segment previous = null;
-        for (Segment segment : segments) {
-            if (segment.overlaps(firstMs, lastMs) && provenWhole.add(segment.number())) {
-                // An export may hold only one of the two files of a segment before the range.
-                if (segment.number() == 0 || (previous != null && previous.lastStampMs() >= firstMs)) {
-                    proveFollows(previous == null ? new Segment(0, 0, 0, 0, 0, null, null) : previous, segment);
-                }
-                unproven.add(segment);
-            }
-            previous = segment;
-        }
+        List<Segment> own = segments.stream()
+                .filter(segment -> segment.overlaps(firstMs, lastMs))
+                .toList();
+        Segment.requireConsecutive(own);
+        List<Segment> unproven = own.stream()
+                .filter(segment -> !provenWhole.contains(segment.number()))
+                .toList();
         if (!unproven.isEmpty()) {
             provePositions(database, unproven);
+            unproven.forEach(segment -> provenWhole.add(segment.number()));
         }
     }
 
     /** The SHA-256 of every file that was handed out, by name. */
     SortedMap<String, String> hashesRead() {
         return hashesRead;
-    }
-
-    private static void proveFollows(Segment previous, Segment segment) {
-        if (segment.firstPosition() != previous.endPosition() || segment.firstStampMs() < previous.lastStampMs()) {
-            throw broken(
-                    segment,
-                    "starts at position " + segment.firstPosition() + " and stamp " + segment.firstStampMs()
-                            + ", but the archive before it ends at " + previous.endPosition() + " and "
-                            + previous.lastStampMs());
-        }
     }
 
     private void provePositions(Database database, List<Segment> of) {
@@ -129,16 +115,11 @@ final class ProvenArchive {
         }
         for (Segment segment : of) {
             if (!Contents.claimedBy(segment).equals(held.get(segment.number()))) {
-                throw broken(
-                        segment,
+                throw segment.broken(
                         "belongs to a segment that doesn't hold exactly the positions " + segment.firstPosition()
                                 + " to " + (segment.endPosition() - 1) + ", stamped " + segment.firstStampMs() + " to "
                                 + segment.lastStampMs());
             }
         }
-    }
-
-    private static BrokenArchiveException broken(Segment segment, String problem) {
-        return new BrokenArchiveException(segment.files().getFirst().name(), problem);
     }
 }

@@ -46,12 +46,36 @@ public record Segment(
         }
     }
 
+    /** Checks that a shard's complete manifest starts at position 0 and leaves none out. */
+    public static void requireWhole(List<Segment> manifest) {
+        if (!manifest.isEmpty() && manifest.getFirst().firstPosition() != 0) {
+            throw manifest.getFirst().broken("is the first file of the manifest, but not of the log");
+        }
+        requireConsecutive(manifest);
+    }
+
+    static void requireConsecutive(List<Segment> segments) {
+        for (int i = 1; i < segments.size(); i++) {
+            Segment previous = segments.get(i - 1);
+            Segment next = segments.get(i);
+            if (next.firstPosition != previous.endPosition || next.firstStampMs < previous.lastStampMs) {
+                throw next.broken("starts at position " + next.firstPosition + " and stamp " + next.firstStampMs
+                        + ", but the archive before it ends at " + previous.endPosition + " and "
+                        + previous.lastStampMs);
+            }
+        }
+    }
+
     public @Nullable File file(Kind kind) {
         return kind == Kind.ATTEMPTS ? attempts : verdicts;
     }
 
     public List<File> files() {
         return Stream.of(attempts, verdicts).filter(Objects::nonNull).toList();
+    }
+
+    BrokenArchiveException broken(String problem) {
+        return new BrokenArchiveException(files().getFirst().name(), problem);
     }
 
     long rows() {

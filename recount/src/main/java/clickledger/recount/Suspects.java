@@ -24,7 +24,8 @@ record Suspects(Database database, ProvenArchive archive, Limits limits, long pe
         List<Segment> grace = endingBetween(horizon, Math.max(fromMs, periodEndMs), Long.MAX_VALUE);
         HashRange.split(1).getFirst().select(database);
         if (day.isEmpty()
-                && database.number("SELECT count(*) FROM " + hashes(grace, BILLED)) * SEARCH_PAYS_RATIO <= rows(earlier)) {
+                && database.number("SELECT count(*) FROM " + hashes(grace, BILLED)) * SEARCH_PAYS_RATIO
+                        <= rows(earlier)) {
             database.execute("INSERT INTO suspects FROM " + hashes(grace, BILLED));
             return;
         }

@@ -1,6 +1,5 @@
 package clickledger.core.periods;
 
-import static clickledger.core.periods.Sealer.LEDGER_TIMEOUT_MS;
 import static clickledger.core.periods.Waits.each;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
@@ -51,6 +50,8 @@ final class Adjuster {
     private static final int MAX_PARTITIONS = 8;
     private static final int MAX_WINDOWS = 20_000;
     private static final int WINDOWS_A_DAY = 1440;
+    private static final long FIRST_TIMEOUT_MS = 10_000;
+    private static final long LAST_TIMEOUT_MS = 1_800_000;
 
     private final ReplicaContext context;
     private final int period;
@@ -58,6 +59,9 @@ final class Adjuster {
     private final List<Recounter> recounters;
     private final List<Recounter> secondOpinions;
     private int ledgerTurn;
+
+    /** A scan of a large period takes minutes, but a lost message shouldn't: it doubles whenever it runs out. */
+    private long timeoutMs = FIRST_TIMEOUT_MS;
 
     Adjuster(ReplicaContext context, int period, Waits waits, List<Recounter> recounters) {
         this.context = context;
@@ -74,11 +78,20 @@ final class Adjuster {
                 .limit(MAX_PARTITIONS)
                 .toList();
         PartitionSums compared = billed.get(ledger.index());
-        return confirmRecounts(recounts)
-                .thenCompose(_ -> confirmLedger(ledger, compared))
+        return confirmRecounts(recounts).thenCompose(_ -> descend(ledger, partitions, compared));
+    }
+
+    private CompletableFuture<Adjusted> descend(ShardId ledger, List<Integer> partitions, PartitionSums compared) {
+        long startMs = context.loop().elapsedMs();
+        return confirmLedger(ledger, compared)
                 .thenCompose(_ -> differingAds(ledger, partitions))
                 .thenCompose(ads -> differingWindows(ledger, ads, compared.adjustments()))
-                .thenCompose(windows -> write(ledger, windows, compared.adjustments()));
+                .thenCompose(windows -> write(ledger, windows, compared.adjustments()))
+                .whenComplete((_, failure) -> {
+                    if (failure != null && context.loop().elapsedMs() - startMs >= timeoutMs) {
+                        timeoutMs = Math.min(2 * timeoutMs, LAST_TIMEOUT_MS);
+                    }
+                });
     }
 
     private CompletableFuture<?> confirmRecounts(List<Result> recounts) {
@@ -111,7 +124,7 @@ final class Adjuster {
         return each(
                 pair,
                 node -> context.shards()
-                        .callReplica(node, ledger, new SumPartitions(period), LEDGER_TIMEOUT_MS)
+                        .callReplica(node, ledger, new SumPartitions(period), timeoutMs)
                         .thenAccept(sums -> {
                             if (!sums.equals(compared)) {
                                 throw conflict(ledger + " has other sums on node " + node + " than on its leader");
@@ -124,14 +137,14 @@ final class Adjuster {
         CompletableFuture<?> recounted = each(
                 recounters,
                 recounter -> recounter
-                        .descend(new RecountAds(recounter.shard(), period, partitions))
+                        .call(new RecountAds(recounter.shard(), period, partitions), timeoutMs)
                         .thenAccept(answer -> answer.ads()
                                 .forEach(sum -> ads.addRecount(
                                         new Ad(sum.advertiserId(), sum.adId()), sum.total(), sum.digest()))));
         CompletableFuture<?> billed = each(
                 partitions,
                 partition -> context.shards()
-                        .callLeader(ledger, new SumAds(period, partition), LEDGER_TIMEOUT_MS)
+                        .callLeader(ledger, new SumAds(period, partition), timeoutMs)
                         .thenAccept(answer -> answer.ads()
                                 .forEach(sum -> ads.addLedger(
                                         new Ad(sum.advertiserId(), sum.adId()), sum.total(), sum.digest()))));
@@ -163,11 +176,11 @@ final class Adjuster {
         CompletableFuture<?> recounted = each(
                 recounters,
                 recounter -> recounter
-                        .descend(new RecountWindows(recounter.shard(), period, ads))
+                        .call(new RecountWindows(recounter.shard(), period, ads), timeoutMs)
                         .thenAccept(answer ->
                                 answer.windows().forEach(sum -> windows.addRecount(Window.of(sum), sum.total(), 0))));
         CompletableFuture<?> billed = context.shards()
-                .callLeader(ledger, new SumWindows(period, ads), LEDGER_TIMEOUT_MS)
+                .callLeader(ledger, new SumWindows(period, ads), timeoutMs)
                 .thenAccept(answer -> {
                     if (answer.adjustments() != basedOn) {
                         throw conflict(ledger + " was adjusted meanwhile");
@@ -197,7 +210,7 @@ final class Adjuster {
                 adjustments.getFirst());
         // A round is named after its first adjustment, which needs no state of its own to stay unique.
         Adjust adjust = new Adjust(period, Math.toIntExact(basedOn + 1), basedOn, adjustments);
-        return context.shards().callLeader(ledger, adjust, LEDGER_TIMEOUT_MS);
+        return context.shards().callLeader(ledger, adjust, timeoutMs);
     }
 
     private static Adjustment adjustment(Window window, Sides sides, String where) {

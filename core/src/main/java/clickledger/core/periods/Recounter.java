@@ -16,7 +16,6 @@ final class Recounter {
     private static final int NO_NODE = -1;
     private static final long PATIENCE_MS = 5000;
     private static final long POLL_TIMEOUT_MS = 5000;
-    private static final long DESCENT_TIMEOUT_MS = 600_000;
 
     private final ReplicaContext context;
     private final ShardId shard;
@@ -63,17 +62,13 @@ final class Recounter {
         });
     }
 
-    <R> CompletableFuture<R> descend(Request<R> request) {
-        return call(request, DESCENT_TIMEOUT_MS);
-    }
-
     void moveOn() {
         turn++;
         node = NO_NODE;
         failingSinceMs = null;
     }
 
-    private <R> CompletableFuture<R> call(Request<R> request, long timeoutMs) {
+    <R> CompletableFuture<R> call(Request<R> request, long timeoutMs) {
         List<Integer> candidates = context.shards().servingNodes(shard).stream()
                 .filter(candidate -> toAvoid == null || candidate != toAvoid.node)
                 .sorted()

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * state that was compared.
  */
 final class Sealer {
-    static final long LEDGER_TIMEOUT_MS = 10_000;
-
+    private static final long LEDGER_TIMEOUT_MS = 10_000;
     private static final long CLOCK_POLL_MS = 200;
 
     /** How long before the cut the recount of what is archived by then starts, unless the grace time is shorter. */

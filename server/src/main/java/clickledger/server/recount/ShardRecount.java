@@ -54,6 +54,7 @@ final class ShardRecount implements AutoCloseable {
                 .orElse(manifest.archivedThroughMs());
         if (throughMs > recount.throughMs()) {
             segments = manifest.segments().stream().map(ShardRecount::segment).toList();
+            Segment.requireWhole(segments);
             recount.advance(segments, throughMs);
         }
         return this;

@@ -92,7 +92,9 @@ class RecountServiceTest {
         archive("a", 1, START_MS + 1000);
         archivedThroughMs = CUT_MS;
         Recounting.Result result = result();
-        assertThat(result.partitions()).singleElement().matches(sum -> sum.total().clicks() == 1);
+        assertThat(result.partitions())
+                .singleElement()
+                .matches(sum -> sum.total().clicks() == 1);
         assertThat(result.duplicates()).isEqualTo(1);
         assertThat(result.archive().cutPosition()).isEqualTo(3);
         assertThat(result.archive().attempts()).containsExactly(new Seal.Segments(1, 2));
@@ -119,11 +121,21 @@ class RecountServiceTest {
         assertThat(damaged).containsExactly(name);
     }
 
+    @Test
+    void givesNoResultIfTheManifestHasLostItsStart() {
+        archive("a", 1, START_MS);
+        archive("b", 1, START_MS);
+        segments.removeFirst();
+        assertThatThrownBy(this::result).hasMessageContaining("is the first file of the manifest, but not of the log");
+    }
+
     /** Each request waits for the recount, for a while. */
     private Recounting.Result result() {
         Recounting.Result result = null;
         while (result == null) {
-            result = service.recount(new Recounting.Recount(SHARD, PERIOD)).join().result();
+            result = service.recount(new Recounting.Recount(SHARD, PERIOD))
+                    .join()
+                    .result();
         }
         return result;
     }

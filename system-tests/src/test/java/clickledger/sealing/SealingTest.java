@@ -1,0 +1,146 @@
+package clickledger.sealing;
+
+import static clickledger.core.model.BillingCalendar.DAY_MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.clicks.AdvanceClock;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.periods.GetClusterTime;
+import clickledger.core.periods.GetPeriod;
+import clickledger.core.periods.ListPeriods;
+import clickledger.core.periods.PeriodStatus;
+import clickledger.core.periods.PeriodStatus.State;
+import clickledger.core.periods.Recounting;
+import clickledger.core.periods.Seal;
+import clickledger.core.periods.SealDocument;
+import clickledger.core.periods.SetClock;
+import clickledger.core.replica.ShardId;
+import clickledger.recount.Sha256;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** What the control shard does when the others lag or disagree. The simulation covers crashes and lost messages. */
+class SealingTest {
+    private static final int PERIOD = 21_000;
+    private static final long GRACE_MS = 3_600_000;
+    private static final long CREATED_MS = PERIOD * DAY_MS + GRACE_MS;
+    private static final long CUT_MS = CREATED_MS + DAY_MS;
+    private static final ClusterSpec SPEC = new ClusterSpec(
+            "test",
+            CREATED_MS,
+            true,
+            BillingCalendar.of(ZoneOffset.UTC, GRACE_MS, CREATED_MS),
+            "USD",
+            2,
+            1,
+            1,
+            ClusterSpec.Salting.HOT,
+            0,
+            1000);
+
+    private final ScriptedCluster cluster = new ScriptedCluster(SPEC);
+
+    @Test
+    void startsTheRecountBeforeTheCutAndSealsOnlyAfterIt() {
+        advanceTo(CUT_MS - 1);
+        assertThat(cluster.answered).containsOnlyOnce(new Recounting.Prepare(ShardId.click(0), PERIOD));
+        assertThat(status().state()).isEqualTo(State.OPEN);
+        assertThat(status().waitingFor()).containsExactly("its cut at 2027-07-02T01:00:00Z");
+        advanceTo(CUT_MS);
+        assertThat(status().state()).isEqualTo(State.SEALED);
+    }
+
+    @Test
+    void saysWhatItWaitsForAndThenSealsInOrder() {
+        cluster.away.add(ShardId.Kind.LEDGER);
+        advanceTo(CUT_MS + DAY_MS);
+        assertThat(status().waitingFor())
+                .contains("ledger-0 to publish and sum all that is stamped before the cut (it has no leader)");
+        assertThat(cluster.ask(new GetPeriod(PERIOD + 1)).waitingFor()).containsExactly("the seal of 2027-07-01");
+
+        cluster.away.clear();
+        cluster.loop.run(2000);
+        ListPeriods.Page page = cluster.ask(new ListPeriods(0, 3));
+        assertThat(page.periods()).map(PeriodStatus::state).containsExactly(State.SEALED, State.SEALED, State.OPEN);
+        assertThat(page.nextPeriod()).isNull();
+        Seal second = page.periods().get(1).seal();
+        assertThat(second.previousHash()).isEqualTo(status().seal().hash());
+        assertThat(second.ledgers().getFirst().firstInvoiceNumber()).isEqualTo(2);
+    }
+
+    @Test
+    void adjustsOnceWhenEveryReplicaOfTheLedgerMiscounts() {
+        Arrays.fill(cluster.ledgerClicks, 7);
+        advanceTo(CUT_MS);
+        assertThat(status().seal().clicks()).isEqualTo(5);
+        assertThat(status().seal().recount().fastPathClicks()).isEqualTo(7);
+        assertThat(status().seal().recount().adjustments()).isEqualTo(1);
+    }
+
+    @Test
+    void neverAdjustsForOneNodesWrongRecount() {
+        cluster.recountedClicks[0] = 4;
+        advanceTo(CUT_MS);
+        assertThat(status().seal().clicks()).isEqualTo(5);
+        assertThat(cluster.answered).noneMatch(Sealing.Adjust.class::isInstance);
+    }
+
+    @Test
+    void neitherAdjustsNorSealsWhileOnlyTheLedgersLeaderMiscounts() {
+        cluster.ledgerClicks[0] = 7;
+        advanceTo(CUT_MS);
+        assertThat(status().state()).isEqualTo(State.CLOSING);
+        assertThat(status().waitingFor()).singleElement().asString().contains("ledger-0 has other sums on node");
+        assertThat(cluster.answered).noneMatch(Sealing.Adjust.class::isInstance);
+    }
+
+    @Test
+    void handsOnATimeThatAShardMissedAndNeverGoesBack() {
+        cluster.away.add(ShardId.Kind.CLICK);
+        assertThatThrownBy(() -> advanceTo(CREATED_MS + 9)).hasMessageContaining("click-0 doesn't have the time yet");
+        cluster.away.clear();
+        cluster.loop.run(2000);
+        assertThat(cluster.answered).contains(new AdvanceClock(CREATED_MS + 9));
+        assertThatThrownBy(() -> advanceTo(CREATED_MS + 8)).hasMessageContaining("forward only");
+    }
+
+    @Test
+    void keepsItsSealsAndItsTimeInACheckpoint() {
+        advanceTo(CUT_MS);
+        PeriodStatus sealed = status();
+        cluster.restartFromCheckpoint();
+        assertThat(status()).isEqualTo(sealed);
+        assertThat(cluster.ask(new GetClusterTime()).nowMs()).isEqualTo(CUT_MS);
+    }
+
+    @Test
+    void theBytesOfASealNeverChange() {
+        advanceTo(CUT_MS);
+        byte[] document = SealDocument.bytes(SPEC, status().seal());
+        assertThat(Sha256.of(document)).isEqualTo(status().seal().hash());
+        assertThat(new String(document, UTF_8)).isEqualTo("""
+                {"format":1,"cluster_id":"test","period":"2027-07-01","zone":"Z","start_ms":1814400000000,\
+                "end_ms":1814486400000,"cut_ms":1814490000000,"currency":"USD","currency_digits":2,"clicks":5,\
+                "cost_micros":500,"recount":{"attempts":5,"invalid":0,"duplicates":0,"conflicts":0,"voided":0,\
+                "prior_period_clicks":0,"prior_period_cost_micros":0,"unmatched_verdicts":0,"adjustments":0,\
+                "adjusted_clicks":0,"adjusted_cost_micros":0},"click_shards":[{"cut_position":5,"files":1,\
+                "files_sha256":"f","attempt_segments":[[0,0]],"verdict_segments":[]}],"ledger_shards":[{\
+                "chain_head":"c","clicks":5,"cost_micros":500,"invoices":1,"first_invoice_number":1}],\
+                "previous_seal_hash":"0000000000000000000000000000000000000000000000000000000000000000"}
+                """);
+    }
+
+    private void advanceTo(long nowMs) {
+        cluster.ask(new SetClock(nowMs));
+        cluster.loop.run(60_000);
+    }
+
+    private PeriodStatus status() {
+        return cluster.ask(new GetPeriod(PERIOD));
+    }
+}
