@@ -119,7 +119,7 @@ public final class ClickLedgerClient implements AutoCloseable {
     }
 
     public CompletableFuture<JsonNode> getAsync(String path) {
-        return call("GET", path, null).thenApply(ClickLedgerClient::parse);
+        return call("GET", path, null, true).thenApply(ClickLedgerClient::parse);
     }
 
     /** The elements of a paged list, such as {@code list("/v1/periods", "periods")}. Pages are fetched on demand. */
@@ -141,18 +141,22 @@ public final class ClickLedgerClient implements AutoCloseable {
         return parse(request("POST", path, body));
     }
 
+    /** Posts what has the same effect however often it is sent, and so may be sent again to another node. */
+    public JsonNode postRepeatable(String path, Object body) {
+        return parse(join(call("POST", path, body, true)));
+    }
+
     public JsonNode delete(String path) {
         return parse(request("DELETE", path, null));
     }
 
     /** Any request, with an optional body to encode as JSON. Returns the answer whatever its status and type. */
     public Response request(String method, String path, @Nullable Object body) {
-        return join(call(method, path, body));
+        return join(call(method, path, body, !method.equals("POST")));
     }
 
-    private CompletableFuture<Response> call(String method, String path, @Nullable Object body) {
+    private CompletableFuture<Response> call(String method, String path, @Nullable Object body, boolean repeatable) {
         byte[] bytes = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
-        boolean repeatable = !method.equals("POST");
         return Call.start(nodes, new Request(method, path, "application/json", bytes, readTimeout, repeatable));
     }
 

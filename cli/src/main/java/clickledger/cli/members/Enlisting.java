@@ -54,8 +54,8 @@ final class Enlisting {
         LocalCluster cluster = LocalCluster.open(directory);
         int slot = cluster.freeSlot();
         Member planned = cluster.memberInSlot(slot);
-        JsonNode nodes =
-                client.post(NodeProgress.PATH, Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
+        JsonNode nodes = client.postRepeatable(
+                NodeProgress.PATH, Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
         LocalNode node = cluster.addNode(idAt(nodes, planned.url()), slot, machine.settings);
         RosterCopy.write(node.configDir(), addresses(nodes));
         node.start(Launch.PLAIN);
@@ -106,7 +106,7 @@ final class Enlisting {
         if (address.zone() != null) {
             request.put("zone", address.zone());
         }
-        JsonNode nodes = client.post(path, request);
+        JsonNode nodes = client.postRepeatable(path, request);
         int id = idAt(nodes, planned.url());
         AdminFolder admin = new AdminFolder(directory);
         admin.writeNode(id, address, out, machine.settings);

@@ -114,11 +114,11 @@ public final class NodesCommand {
     @Command(name = "replicas", description = "Set how many replicas each shard has.")
     void replicas(@Parameters(paramLabel = "N", description = "3 to 7.") int replicas, @Mixin Common common)
             throws IOException {
-        run(common, client -> client.post("/v1/replicas", Map.of("replicas", replicas)));
+        run(common, client -> client.postRepeatable("/v1/replicas", Map.of("replicas", replicas)));
     }
 
     private static void assign(ClickLedgerClient client, int id, String duty) {
-        client.post(NodeProgress.PATH + "/" + id + "/duty", Map.of("duty", duty));
+        client.postRepeatable(NodeProgress.PATH + "/" + id + "/duty", Map.of("duty", duty));
     }
 
     private static JsonNode run(Common common, Change change) throws IOException {

@@ -1,0 +1,89 @@
+package clickledger.members;
+
+import static clickledger.contract.ManualCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cli.Main;
+import clickledger.contract.Api;
+import clickledger.contract.ManualCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class MembershipTest {
+    private static final String NOW = "2027-01-05T12:00:00Z";
+    private static final int CLICKS = 5000;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void idsAndTotalsSurviveGrowthFiveReplicasAndTheRemovalOfLiveAndDeadNodes() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(directory, NOW, Map.of("segment.rows", "1000"))) {
+            List<Map<String, Object>> clicks = IntStream.range(0, CLICKS)
+                    .mapToObj(i -> Api.click("c" + i, 1 + i % 10, 1, NOW, 1000))
+                    .toList();
+            cluster.store("/v1/clicks", clicks);
+
+            nodes("add", "--no-wait");
+            assertThat(replicasOn(nodes("add"), 5)).isBetween(4L, 5L);
+            assertThat(replicasOn(nodes("replicas", "5"), 5)).isEqualTo(7);
+            assertThat(run("drain", "5").text()).contains("5 replicas need as many active nodes");
+            nodes("replicas", "3");
+
+            assertThat(replicasOn(nodes("drain", "2"), 2)).isZero();
+            cluster.local().node(3).kill();
+            JsonNode left = nodes("remove", "2", "3");
+            assertThat(Api.rows(left.get("nodes"), "id")).containsExactly("1", "4", "5");
+
+            // Only nodes that joined later are left to make a majority.
+            cluster.local().node(1).kill();
+            Api survivor = cluster.node(5);
+            Api.Answer again = eventually().until(() -> survivor.post("/v1/clicks", clicks), it -> it.status() == 200);
+            assertThat(again.json().get("duplicate").intValue()).isEqualTo(CLICKS);
+
+            cluster.startAll();
+            cluster.setClock(Instant.parse("2027-01-06T07:00:00Z"));
+            assertThat(cluster.awaitSeal("2027-01-05").get("clicks").intValue()).isEqualTo(CLICKS);
+        }
+    }
+
+    private record Run(int exitCode, String text) {}
+
+    private JsonNode nodes(String... arguments) {
+        Run run = run(arguments);
+        assertThat(run.exitCode()).as(run.text()).isZero();
+        return new JsonMapper().readTree(run.text().lines().toList().getLast());
+    }
+
+    private Run run(String... arguments) {
+        List<String> line = new ArrayList<>(List.of("nodes"));
+        line.addAll(List.of(arguments));
+        line.addAll(List.of("--json", "--dir", directory.toString()));
+        StringWriter text = new StringWriter();
+        PrintWriter both = new PrintWriter(text, true);
+        int exitCode = Main.commandLine().setOut(both).setErr(both).execute(line.toArray(String[]::new));
+        return new Run(exitCode, text.toString());
+    }
+
+    private static long replicasOn(JsonNode nodes, int node) {
+        return nodes.get("shards")
+                .valueStream()
+                .flatMap(shard -> shard.get("voters").valueStream())
+                .filter(voter -> voter.intValue() == node)
+                .count();
+    }
+}
