@@ -43,14 +43,6 @@ final class Batch<P extends Part> {
         return reader.read(json);
     }
 
-    /** Reads and adds a plain item, unless the cursor gives up. */
-    void addPlain(PlainJson json) {
-        reader.readPlain(json);
-        if (!json.gaveUp()) {
-            add(null);
-        }
-    }
-
     /** Gives the next position to the item that was read last, or to its fault. */
     void add(@Nullable String fault) {
         if (items == MAX_ITEMS) {

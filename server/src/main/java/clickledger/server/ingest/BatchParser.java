@@ -17,9 +17,8 @@ import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * Reads a body's items into a {@link Batch}, in the first of three ways that works. {@link PlainJson} is quick, and
- * knows only good, plain items. One Jackson parser knows all of JSON and words the faults, but can't go on after a
- * syntax error. Then the body is split into items, which get a parser each.
+ * Reads a body's items into a {@link Batch}. One parser reads the whole body if it can. A parser can't go on after a
+ * syntax error, so then the body is read again, split into items that get a parser each.
  */
 final class BatchParser {
     private static final int MAX_DEPTH = 64;
@@ -45,48 +44,18 @@ final class BatchParser {
     private BatchParser(byte[] body, Batch<?> batch) {
         this.body = body;
         this.batch = batch;
-        start = startOf(body);
+        int bom = UTF8_BOM.length;
+        start = body.length >= bom && Arrays.equals(body, 0, bom, UTF8_BOM, 0, bom) ? bom : 0;
     }
 
     /** Throws a {@link Problem} if the body has too many items, or if they can't be told apart. */
     static void parse(byte[] body, BodyFormat format, Batch<?> batch) {
-        if (!parsePlain(body, format, batch)) {
-            batch.clear();
-            parseFully(body, format, batch);
-        }
-    }
-
-    static boolean parsePlain(byte[] body, BodyFormat format, Batch<?> batch) {
-        PlainJson json = new PlainJson(body, startOf(body), format == BodyFormat.JSON);
-        if (format == BodyFormat.NDJSON) {
-            json.takeLineEnds();
-            while (!json.atEnd()) {
-                batch.addPlain(json);
-                json.require(json.takeLineEnds() || json.atEnd());
-            }
-        } else if (json.take('[')) {
-            do {
-                batch.addPlain(json);
-            } while (json.take(','));
-            json.require(json.take(']'));
-        } else {
-            batch.addPlain(json);
-        }
-        return json.atEnd() && !json.gaveUp();
-    }
-
-    static void parseFully(byte[] body, BodyFormat format, Batch<?> batch) {
         requireUtf8(body);
         BatchParser parser = new BatchParser(body, batch);
         switch (format) {
             case JSON -> parser.parseJson();
             case NDJSON -> parser.parseLines();
         }
-    }
-
-    private static int startOf(byte[] body) {
-        int bom = UTF8_BOM.length;
-        return body.length >= bom && Arrays.equals(body, 0, bom, UTF8_BOM, 0, bom) ? bom : 0;
     }
 
     private void parseJson() {

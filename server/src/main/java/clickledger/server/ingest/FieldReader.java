@@ -14,8 +14,7 @@ import tools.jackson.core.JsonToken;
 final class FieldReader {
     static final int MAX_UTF8_BYTES_PER_CHARACTER = 4;
 
-    static final long MAX_COST_MICROS = 1_000_000_000_000L;
-    private static final int MAX_LONG_CHARS = 20;
+    private static final long MAX_COST_MICROS = 1_000_000_000_000L;
 
     private final MutableDateTimeBuffer time = new MutableDateTimeBuffer();
 
@@ -133,8 +132,7 @@ final class FieldReader {
         }
     }
 
-    /** The length comes first, so that a number with a million digits is never converted. */
     private static boolean fitsLong(JsonParser json) {
-        return json.getStringLength() <= MAX_LONG_CHARS && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+        return json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
     }
 }

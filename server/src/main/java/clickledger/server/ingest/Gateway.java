@@ -20,6 +20,11 @@ public final class Gateway {
 
     private static final int MAX_VERDICTS_PER_SHARD = 1 << 15;
 
+    /** For senders that don't batch, writing this answer anew would be a tenth of a request's work. */
+    private static final WriteAnswer ONE_CLICK_ACCEPTED = new WriteAnswer(1, 0, null, 0, 0, List.of());
+
+    private static final Reply ONE_CLICK_REPLY = Reply.json(ONE_CLICK_ACCEPTED);
+
     private final Intake<ClickPart> clicks;
     private final Intake<VerdictPart> verdicts;
     private final ItemCounts clickCounts;
@@ -71,6 +76,6 @@ public final class Gateway {
 
     private static Reply reply(WriteAnswer answer, ItemCounts counts) {
         counts.add(answer);
-        return Reply.json(answer.httpStatus(), answer);
+        return answer.equals(ONE_CLICK_ACCEPTED) ? ONE_CLICK_REPLY : Reply.json(answer.httpStatus(), answer);
     }
 }

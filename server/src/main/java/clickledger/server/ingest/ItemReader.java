@@ -17,9 +17,7 @@ import tools.jackson.core.util.Named;
 abstract class ItemReader<P extends Part> {
     private final Fields fields;
     private final FieldReader values = new FieldReader();
-
-    /** One bit for each field that the item which was read last has. */
-    int present;
+    private int present;
 
     /** The names of an item's fields. The first {@code required} of them must be present. */
     record Fields(List<String> names, int required, PropertyNameMatcher matcher) {
@@ -37,11 +35,6 @@ abstract class ItemReader<P extends Part> {
 
     /** Takes the parser's present value for the field with that number, or throws a {@link Problem}. */
     abstract void readField(int field, String name, JsonParser json, FieldReader values);
-
-    /** Reads a good, plain item, or gives up. Only an item that comes in numbers is worth a second way of reading. */
-    void readPlain(PlainJson json) {
-        json.giveUp();
-    }
 
     /** The click partition of the item that was read last. */
     abstract int partition();
@@ -61,10 +54,10 @@ abstract class ItemReader<P extends Part> {
         present = 0;
         int seen = 0;
         String fault = null;
-        for (int field = json.nextNameMatch(fields.matcher());
+        for (int field = json.nextNameMatchAndToken(fields.matcher());
                 field != PropertyNameMatcher.MATCH_END_OBJECT;
-                field = json.nextNameMatch(fields.matcher())) {
-            JsonToken token = json.nextToken();
+                field = json.nextNameMatchAndToken(fields.matcher())) {
+            JsonToken token = json.currentToken();
             if (field >= 0 && fault == null) {
                 String name = fields.names().get(field);
                 if ((seen & 1 << field) != 0) {

@@ -17,10 +17,6 @@ record Parsed(Map<Integer, Attempt> attempts, Map<Integer, String> faults, int i
     static Parsed of(byte[] body, BodyFormat format) {
         Batch<ClickPart> batch = new Batch<>(new ClickReader(), 3, body.length);
         BatchParser.parse(body, format, batch);
-        return of(batch);
-    }
-
-    static Parsed of(Batch<ClickPart> batch) {
         Parsed parsed = new Parsed(new TreeMap<>(), new TreeMap<>(), batch.items());
         for (Batch.Routed<ClickPart> routed : batch.parts()) {
             AttemptRows rows =

@@ -67,58 +67,6 @@ class ParserFuzzTest {
     }
 
     @Test
-    void whatThePlainReaderTakesTheFullParserReadsTheSame() {
-        int takenThoughDamaged = 0;
-        for (int seed = 0; seed < 10 * SEEDS; seed++) {
-            Random random = new Random(seed);
-            BodyFormat format = random.nextBoolean() ? BodyFormat.JSON : BodyFormat.NDJSON;
-            byte[] sound = plainBody(format, random);
-            assertThat(readsPlainlyAndTheSame(sound, format, seed))
-                    .as("seed %d", seed)
-                    .isTrue();
-            takenThoughDamaged += readsPlainlyAndTheSame(Mutator.damage(sound, random), format, seed) ? 1 : 0;
-        }
-        assertThat(takenThoughDamaged).isGreaterThan(SEEDS / 2);
-    }
-
-    private static boolean readsPlainlyAndTheSame(byte[] body, BodyFormat format, int seed) {
-        Batch<ClickPart> plain = new Batch<>(new ClickReader(), 3, 0);
-        if (!BatchParser.parsePlain(body, format, plain)) {
-            return false;
-        }
-        Batch<ClickPart> full = new Batch<>(new ClickReader(), 3, 0);
-        BatchParser.parseFully(body, format, full);
-        assertThat(Parsed.of(plain)).as("seed %d", seed).isEqualTo(Parsed.of(full));
-        return true;
-    }
-
-    /** Values lie at and near their limits, so that a little damage crosses them. */
-    private static byte[] plainBody(BodyFormat format, Random random) {
-        List<byte[]> items = new ArrayList<>();
-        for (int left = 1 + random.nextInt(2); left > 0; left--) {
-            String colon = pick(random, ":", ": ", "\t:");
-            List<String> fields = new ArrayList<>(List.of(
-                    "\"click_id\"" + colon + "\"" + pick(random, "a", " ~#![]{}", "x".repeat(128)) + "\"",
-                    "\"advertiser_id\"" + colon + pick(random, "1", "\"12345678\"", "9223372036854775807"),
-                    "\"ad_id\"" + colon + (1 + (random.nextLong(Long.MAX_VALUE) >> random.nextInt(63))),
-                    "\"event_time\"" + colon + pick(random, "1799150400000", "\"2027-01-05T12:00:03.12+09:00\""),
-                    "\"cost_micros\"" + colon + pick(random, "0", "250000", "1000000000000"),
-                    pick(random, "\"source\":\"\"", "\"source\":\"" + "s".repeat(128) + "\"", "\"sourcE\":null"),
-                    "\"" + pick(random, "", "cost_microS", "x") + "\":"
-                            + pick(random, "-0.05", "true", "false", "\"\"")));
-            Collections.shuffle(fields, random);
-            items.add(("{" + String.join(pick(random, ",", ", "), fields) + "}").getBytes(UTF_8));
-        }
-        return format == BodyFormat.JSON
-                ? join(pick(random, "[", "\uFEFF [\n"), items, ",\r\n", "]")
-                : join(pick(random, "", "\n"), items, pick(random, "\n", " \r\n\r\n"), pick(random, "", "\n"));
-    }
-
-    private static String pick(Random random, String... choices) {
-        return choices[random.nextInt(choices.length)];
-    }
-
-    @Test
     void damagedVerdictsAreAnsweredOrRefused() {
         byte[] sound = """
                 {"verdict_id":"v-1","click_id":"c","action":"void","reason":"é","event_time":"2027-01-05T12:00:03.120+09:00"}
