@@ -13,7 +13,10 @@ import clickledger.storage.verdicts.RunVerdictStore;
 
 /** The real replicas on the real storage code, with limits so small that a few clicks reach every one of them. */
 final class Product {
-    private static final long ID_MEMORY_BYTES = 1 << 20;
+    /** By node, since no answer may depend on how much memory a replica has. */
+    private static final long[] ID_MEMORY_BYTES = {1 << 20, 1, 16 << 10};
+
+    private static final long MAX_OUTBOX_BYTES = 1024;
 
     private Product() {}
 
@@ -22,13 +25,17 @@ final class Product {
     }
 
     static Replica.Factory replicas(ArchiveFormat archive) {
-        Replica.Factory clicks =
-                ClickShard.factory(SegmentedIdIndex.factory(ID_MEMORY_BYTES), RunVerdictStore::open, archive);
         Replica.Factory ledger = LedgerReplica.factory(PackedRunStore::new, LedgerLimits.TINY);
         return (context, checkpoint) -> switch (context.shard().kind()) {
-            case CLICK -> clicks.open(context, checkpoint);
+            case CLICK -> clicks(context.node(), archive).open(context, checkpoint);
             case LEDGER -> ledger.open(context, checkpoint);
             case CONTROL -> new ControlReplica(context, checkpoint);
         };
+    }
+
+    private static Replica.Factory clicks(int node, ArchiveFormat archive) {
+        long idBytes = ID_MEMORY_BYTES[node % ID_MEMORY_BYTES.length];
+        return new ClickShard.Builder(
+                SegmentedIdIndex.factory(idBytes), RunVerdictStore::open, archive, MAX_OUTBOX_BYTES);
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -29,6 +30,11 @@ record Column(String name, boolean text, boolean optional) {
     /** Neither encoding has a dictionary, so any page can be read alone. */
     Encoding encoding() {
         return text ? Encoding.DELTA_LENGTH_BYTE_ARRAY : Encoding.DELTA_BINARY_PACKED;
+    }
+
+    /** Bit-packed deltas leave zstd nothing to find. */
+    CompressionCodec codec() {
+        return text ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
     }
 
     SchemaElement schemaElement() {

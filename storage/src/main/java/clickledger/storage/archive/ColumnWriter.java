@@ -108,7 +108,8 @@ final class ColumnWriter {
         page.write(text.array(), 0, text.size());
         text.truncate(0);
 
-        byte[] compressed = zstd.compress(page.toByteArray());
+        byte[] compressed =
+                column.codec() == CompressionCodec.ZSTD ? zstd.compress(page.toByteArray()) : page.toByteArray();
         int start = pages.size();
         Util.writePageHeader(
                 new PageHeader(PageType.DATA_PAGE, page.size(), compressed.length)
@@ -131,7 +132,7 @@ final class ColumnWriter {
                         column.type(),
                         List.of(Encoding.RLE, column.encoding()),
                         List.of(column.name()),
-                        CompressionCodec.ZSTD,
+                        column.codec(),
                         groupRows,
                         uncompressedBytes,
                         pages.size(),

@@ -9,9 +9,11 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageHeader;
@@ -127,8 +129,10 @@ final class ParquetReader {
             int length = in.available();
             int start = stored.length - length;
             check(ParquetLayout.pageChecksum(stored, start, length) == header.getCrc(), "a page fails its checksum");
-            byte[] content = new byte[(int) Zstd.getFrameContentSize(stored, start, length)];
-            Zstd.decompressByteArray(content, 0, content.length, stored, start, length);
+            byte[] content = Arrays.copyOfRange(stored, start, stored.length);
+            if (schema.get(column).codec() == CompressionCodec.ZSTD) {
+                content = Zstd.decompress(content, (int) Zstd.getFrameContentSize(content));
+            }
             return new Page(schema.get(column), content, firstRow, pageRows);
         });
     }

@@ -23,10 +23,18 @@ import org.apache.parquet.format.Util;
  */
 final class ParquetWriter implements AutoCloseable {
     private static final int ZSTD_LEVEL = 1;
+
+    // Random hex digits are full of short matches that cost time and save nothing.
+    private static final int ZSTD_MIN_MATCH = 7;
+    private static final int ZSTD_HASH_LOG = 10;
+
     private static final int PARQUET_VERSION = 2;
 
     private final List<Column> schema;
-    private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
+    private final ZstdCompressCtx zstd = new ZstdCompressCtx()
+            .setLevel(ZSTD_LEVEL)
+            .setMinMatch(ZSTD_MIN_MATCH)
+            .setHashLog(ZSTD_HASH_LOG);
     private final ColumnWriter[] columns;
     private final List<byte[]> parts = new ArrayList<>();
     private final List<ColumnWriter.Chunk> chunks = new ArrayList<>();

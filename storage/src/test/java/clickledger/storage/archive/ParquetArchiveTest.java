@@ -91,6 +91,16 @@ class ParquetArchiveTest {
         assertThat(store.list()).hasSize(2);
     }
 
+    /** Replicas of different releases can repair each other's files from raw rows only while this holds. */
+    @Test
+    void theBytesOfAFileAreThoseOfEarlierReleases() {
+        assertThat(write(awkwardRows(1, 5000)).files().stream()
+                        .map(file -> file.ref().name()))
+                .containsExactly(
+                        "attempts-click-3-0000000007-dfc960f36c864fc5.parquet",
+                        "verdicts-click-3-0000000007-9f9aa1cd41a6ed81.parquet");
+    }
+
     @Test
     void scatteredPositionsAreFoundAmongBurstsOfVerdicts() {
         SampleSegment rows = awkwardRows(2, 140_000);
