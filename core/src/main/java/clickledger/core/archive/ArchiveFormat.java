@@ -16,4 +16,6 @@ public interface ArchiveFormat {
 
     /** Visits all attempts in order, then all verdicts in order. */
     void scan(FileStore store, ArchivedSegment segment, RawSegment.Visitor visitor);
+
+    ArchivedRows.Search search(FileStore store, ArchivedSegment segment);
 }

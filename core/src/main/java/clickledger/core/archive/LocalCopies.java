@@ -134,6 +134,11 @@ final class LocalCopies implements ArchivedRows {
         format.scan(context.files(), heldSegment(segment), visitor);
     }
 
+    @Override
+    public Search search(long segment) {
+        return format.search(context.files(), heldSegment(segment));
+    }
+
     private ArchivedSegment heldSegment(long number) {
         ArchivedSegment segment = held.get(number);
         if (segment != null) {

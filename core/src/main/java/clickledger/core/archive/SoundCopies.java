@@ -45,6 +45,11 @@ public final class SoundCopies implements ArchivedRows {
         format.scan(store, segment(segment), visitor);
     }
 
+    @Override
+    public Search search(long segment) {
+        return format.search(store, segment(segment));
+    }
+
     private ArchivedSegment segment(long number) {
         ArchivedSegment segment = held.get(number);
         if (segment == null) {

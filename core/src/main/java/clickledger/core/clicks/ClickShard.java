@@ -59,6 +59,7 @@ public final class ClickShard implements Replica {
     private final Checkpointer checkpointer;
     private final Leader leader;
     private final Stories stories;
+    private final Searches searches;
 
     public static Factory factory(IdIndex.Factory ids, VerdictStore.Opener verdicts, ArchiveFormat archive) {
         return new Builder(ids, verdicts, archive, DEFAULT_MAX_OUTBOX_BYTES);
@@ -76,6 +77,7 @@ public final class ClickShard implements Replica {
         OldClicks oldClicks = new OldClicks(ids, context.loop());
         leader = new Leader(context, machine, oldClicks, outbox, archive, parts.maxOutboxBytes());
         stories = new Stories(context, machine, ids);
+        searches = new Searches(context, machine, ids);
     }
 
     @Override
@@ -109,7 +111,7 @@ public final class ClickShard implements Replica {
             case AdvanceClock advance -> leader.advance(advance);
             case ReadStory read -> stories.read(read);
             case ReadClickStatus _ -> CompletableFuture.completedFuture(status());
-            default -> archive.handle(request);
+            default -> Objects.requireNonNullElseGet(searches.handle(request), () -> archive.handle(request));
         };
     }
 

@@ -16,4 +16,13 @@ public interface ArchivedRows {
 
     /** Reads a held segment whole. Attempts come in order and so do verdicts, but the two need not be interleaved. */
     void scan(long segment, RawSegment.Visitor visitor);
+
+    /** Searches one held segment, as {@link RowSearch} does, but knows no decisions and so finds invalid attempts too. */
+    interface Search {
+        RowSearch.Found<Row> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit);
+
+        RowSearch.Found<VerdictRow> verdicts(long fromPosition, long endPosition, int limit);
+    }
+
+    Search search(long segment);
 }

@@ -16,4 +16,7 @@ public interface IdHistory {
      * inclusive: the first {@code limit} of them, in order. It costs a few reads for each segment in the range.
      */
     List<StoredAttempt> attempts(String clickId, long fromMs, long toMs, int limit);
+
+    /** Finds rows by their content rather than their id. */
+    RowSearch search();
 }

@@ -1,6 +1,7 @@
 package clickledger.storage.archive;
 
 import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.ClickFilter;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
@@ -56,5 +57,12 @@ final class AttemptTable {
                 in.integer(COST, row),
                 in.textOrNull(SOURCE, row));
         return new ArchivedRows.Row(in.integer(POSITION, row), in.integer(STAMP, row), attempt);
+    }
+
+    static boolean matches(ParquetReader in, int row, ClickFilter filter) {
+        return (filter.adId() == null || filter.matchesAd(in.integer(AD, row)))
+                && filter.matchesTime(in.integer(EVENT_TIME, row))
+                && (filter.advertiserId() == null || filter.matchesAdvertiser(in.integer(ADVERTISER, row)))
+                && (filter.source() == null || filter.source().equals(in.textOrNull(SOURCE, row)));
     }
 }

@@ -6,6 +6,7 @@ import clickledger.core.archive.ArchivedSegment;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.ids.SegmentInfo;
+import clickledger.core.ids.VerdictRow;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
@@ -66,9 +67,15 @@ public final class ParquetArchive implements ArchiveFormat {
         if (verdicts != null) {
             ParquetReader reader = new ParquetReader(store, verdicts, VerdictTable.SCHEMA);
             for (int i = 0; i < verdicts.rows(); i++) {
-                VerdictTable.read(reader, i, visitor);
+                VerdictRow row = VerdictTable.read(reader, i);
+                visitor.verdict(row.position(), row.stampMs(), row.verdict());
             }
         }
+    }
+
+    @Override
+    public ArchivedRows.Search search(FileStore store, ArchivedSegment segment) {
+        return new ParquetSearch(store, segment);
     }
 
     /** Verdicts take positions too. The first guess assumes that they are spread evenly; then it bisects. */

@@ -1,6 +1,6 @@
 package clickledger.storage.archive;
 
-import clickledger.core.ids.RawSegment;
+import clickledger.core.ids.VerdictRow;
 import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.Locale;
@@ -46,7 +46,7 @@ final class VerdictTable {
         out.endRow();
     }
 
-    static void read(ParquetReader in, int row, RawSegment.Visitor visitor) {
+    static VerdictRow read(ParquetReader in, int row) {
         Verdict verdict = new Verdict(
                 in.text(VERDICT_ID, row),
                 in.text(CLICK_ID, row),
@@ -54,6 +54,6 @@ final class VerdictTable {
                 in.textOrNull(REASON, row),
                 in.isNull(EVENT_TIME, row) ? null : Long.valueOf(in.integer(EVENT_TIME, row)),
                 in.text(AUTHOR, row));
-        visitor.verdict(in.integer(POSITION, row), in.integer(STAMP, row), verdict);
+        return new VerdictRow(in.integer(POSITION, row), in.integer(STAMP, row), verdict);
     }
 }

@@ -3,6 +3,7 @@ package clickledger.storage.ids;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import clickledger.core.ids.ClickFilter;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.io.ByteReader;
@@ -82,6 +83,18 @@ final class RowCursor {
         int length = ClickIds.packedLength(packed, offset);
         return bytes[bodyStart] == packed[offset]
                 && Arrays.equals(bytes, bodyStart, bodyStart + length, packed, offset, offset + length);
+    }
+
+    /** Whether the filter wants this attempt. {@code source} is the filter's, as UTF-8. */
+    boolean matches(ClickFilter filter, byte @Nullable [] source, byte[][] sources) {
+        if (!filter.matchesTime(eventTimeMs) || !filter.matchesAdvertiser(advertiserId) || !filter.matchesAd(adId)) {
+            return false;
+        }
+        if (source == null || has(RowWriter.NUMBERED_SOURCE)) {
+            return source == null || Arrays.equals(source, sources[sourceNumberOrLength]);
+        }
+        return has(RowWriter.INLINE_SOURCE)
+                && Arrays.equals(source, 0, source.length, bytes, sourceEnd - sourceNumberOrLength, sourceEnd);
     }
 
     /** The click that this valid attempt is, or repeats. */

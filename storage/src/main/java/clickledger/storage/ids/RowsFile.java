@@ -49,6 +49,12 @@ final class RowsFile implements Rows {
     }
 
     @Override
+    public RowCursor readOnFrom(int row) {
+        int block = row / BLOCK_ROWS;
+        return readBlocks(block, Math.min(blocks, block + SCAN_BLOCKS)).skip(row % BLOCK_ROWS + 1);
+    }
+
+    @Override
     public void forEach(Consumer<RowCursor> action) {
         for (int block = 0; block < blocks; block += SCAN_BLOCKS) {
             for (RowCursor row = readBlocks(block, Math.min(blocks, block + SCAN_BLOCKS)); row.next(); ) {

@@ -5,6 +5,7 @@ import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdHistory;
 import clickledger.core.ids.KnownClick;
+import clickledger.core.ids.RowSearch;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.model.Attempt;
@@ -94,6 +95,11 @@ final class SegmentHistory implements IdHistory {
         return found;
     }
 
+    @Override
+    public RowSearch search() {
+        return new SegmentSearch(this, archive);
+    }
+
     /**
      * What {@link Segment#clickOf} would say if the segment still had its rows. If the id's click is older than every
      * kept segment, the latest duplicate stands in for it.
@@ -159,23 +165,24 @@ final class SegmentHistory implements IdHistory {
         return attempts;
     }
 
-    private long hashOf(String clickId) {
+    long hashOf(String clickId) {
         return hash.of(ClickIds.pack(clickId), 0);
     }
 
-    private int segments() {
+    int segments() {
         return rolled.size() + (openMarks.count() > 0 ? 1 : 0);
     }
 
-    private SegmentInfo info(int index) {
+    SegmentInfo info(int index) {
         return index < rolled.size() ? rolled.get(index).info() : openInfo;
     }
 
-    private Locator locator(int index) {
+    Locator locator(int index) {
         return index < rolled.size() ? rolled.get(index).locator() : openMarks;
     }
 
-    private @Nullable Rows rows(int index) {
+    @Nullable
+    Rows rows(int index) {
         return index < rolled.size() ? rolled.get(index).rows() : openRows;
     }
 }

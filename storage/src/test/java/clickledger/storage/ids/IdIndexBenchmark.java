@@ -36,6 +36,11 @@ final class IdIndexBenchmark {
     /** Lets rows files go at the horizon. Nothing here looks further back. */
     private static final class CompleteArchive implements ArchivedRows {
         @Override
+        public Search search(long segment) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public boolean holds(long segment) {
             return true;
         }

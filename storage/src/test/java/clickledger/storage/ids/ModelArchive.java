@@ -65,4 +65,9 @@ final class ModelArchive implements ArchivedRows {
             visitor.verdict(row.position(), row.stampMs(), row.verdict());
         }
     }
+
+    @Override
+    public Search search(long segment) {
+        throw new UnsupportedOperationException();
+    }
 }

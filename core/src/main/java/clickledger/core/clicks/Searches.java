@@ -1,0 +1,120 @@
+package clickledger.core.clicks;
+
+import clickledger.core.clicks.Search.Attempts;
+import clickledger.core.clicks.Search.Burst;
+import clickledger.core.clicks.Search.ClickSum;
+import clickledger.core.clicks.Search.ClickSums;
+import clickledger.core.clicks.Search.VerdictRows;
+import clickledger.core.ids.ClickFilter;
+import clickledger.core.ids.Decision;
+import clickledger.core.ids.IdIndex;
+import clickledger.core.ids.RowSearch;
+import clickledger.core.ids.RowSearch.Found;
+import clickledger.core.ids.StoredAttempt;
+import clickledger.core.ids.VerdictRow;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the {@link Search} requests, off the loop. */
+record Searches(ReplicaContext context, ClickMachine machine, IdIndex ids) {
+    /** How many matching rows one request handles. So many costs can't overflow a sum. */
+    private static final int ROWS_A_STEP = 50_000;
+
+    /** Null if the request is not a search. */
+    @Nullable
+    CompletableFuture<?> handle(Request<?> request) {
+        return switch (request) {
+            case Search.ReadEnd _ ->
+                context.readBarrier().thenApply(_ -> new Search.End(ids.nextPosition(), machine.stampMs()));
+            case Search.SelectAttempts select -> run(select.filter(), rows -> attempts(rows, select));
+            case Search.SelectClicks select -> run(select.filter(), rows -> clicks(rows, select));
+            case Search.SumClicks sum -> run(sum.filter(), rows -> sums(rows, sum));
+            case Search.SelectVerdicts select -> run(null, rows -> verdicts(rows, select));
+            default -> null;
+        };
+    }
+
+    private <T> CompletableFuture<T> run(@Nullable ClickFilter filter, Function<RowSearch, T> search) {
+        return context.readBarrier().thenCompose(_ -> {
+            long oldestMs = machine.stampMs() - IdIndex.HISTORY_MS;
+            if (filter != null
+                    && oldestMs > context.spec().createdAtMs()
+                    && filter.fromEventMs() < oldestMs + ClickRules.MAX_AHEAD_MS) {
+                throw new Refusal(
+                        Refusal.Code.INVALID,
+                        "clicks can be searched back to " + Instant.ofEpochMilli(oldestMs + ClickRules.MAX_AHEAD_MS)
+                                + "; older ones are in the exports of their periods");
+            }
+            RowSearch rows = ids.history().search();
+            return context.loop().query(() -> search.apply(rows));
+        });
+    }
+
+    private static Attempts attempts(RowSearch rows, Search.SelectAttempts select) {
+        Found<StoredAttempt> found = rows.attempts(
+                select.filter(),
+                select.fromPosition(),
+                select.endPosition(),
+                Math.clamp(select.limit(), 1, ROWS_A_STEP));
+        return new Attempts(found.rows(), found.nextPosition());
+    }
+
+    private static Attempts clicks(RowSearch rows, Search.SelectClicks select) {
+        long[] wanted = select.fingerprints();
+        Found<StoredAttempt> found = rows.attempts(
+                select.filter(),
+                select.fromPosition(),
+                select.endPosition(),
+                wanted == null ? select.limit() : ROWS_A_STEP);
+        List<StoredAttempt> clicks = new ArrayList<>();
+        for (StoredAttempt row : found.rows()) {
+            if (clicks.size() == select.limit()) {
+                return new Attempts(clicks, row.position());
+            }
+            if (row.decision() == Decision.CLICK
+                    && (wanted == null
+                            || Arrays.binarySearch(
+                                            wanted, Burst.of(row.attempt()).fingerprint())
+                                    >= 0)) {
+                clicks.add(row);
+            }
+        }
+        return new Attempts(clicks, found.nextPosition());
+    }
+
+    private static ClickSums sums(RowSearch rows, Search.SumClicks sum) {
+        Found<StoredAttempt> found = rows.attempts(sum.filter(), sum.fromPosition(), sum.endPosition(), ROWS_A_STEP);
+        Map<Burst, ClickSum> sums = new LinkedHashMap<>();
+        for (StoredAttempt row : found.rows()) {
+            if (row.decision() == Decision.CLICK) {
+                Burst burst = sum.byBurst() ? Burst.of(row.attempt()) : Burst.ofMinute(row.attempt());
+                sums.merge(
+                        burst,
+                        new ClickSum(burst, 1, row.attempt().costMicros()),
+                        (one, other) -> new ClickSum(burst, one.clicks() + 1, one.costMicros() + other.costMicros()));
+            }
+        }
+        return new ClickSums(List.copyOf(sums.values()), found.nextPosition());
+    }
+
+    private static VerdictRows verdicts(RowSearch rows, Search.SelectVerdicts select) {
+        Found<VerdictRow> found =
+                rows.verdicts(select.fromPosition(), select.endPosition(), Math.clamp(select.limit(), 1, ROWS_A_STEP));
+        return new VerdictRows(
+                found.rows().stream()
+                        .filter(row -> select.author() == null
+                                || select.author().equals(row.verdict().author()))
+                        .toList(),
+                found.nextPosition());
+    }
+}

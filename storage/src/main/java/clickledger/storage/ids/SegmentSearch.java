@@ -1,0 +1,151 @@
+package clickledger.storage.ids;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.core.clicks.ClickRules;
+import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.ClickFilter;
+import clickledger.core.ids.Decision;
+import clickledger.core.ids.RowSearch;
+import clickledger.core.ids.SegmentInfo;
+import clickledger.core.ids.StoredAttempt;
+import clickledger.core.ids.VerdictRow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Scans segments: their rows while the index has them, and after that the archive, with the locators' decisions. */
+record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements RowSearch {
+    /** The part of one segment that a search still wants. */
+    private record Stretch(int index, SegmentInfo info, long fromPosition, long endPosition, int limit) {}
+
+    /** Makes a result of the row at a position, or null if it isn't wanted. */
+    private interface Picker<T> {
+        @Nullable
+        T pick(long position, RowCursor row);
+    }
+
+    private static final int ROWS_A_CALL = 1_000_000;
+
+    /** What opening a segment costs, in rows. */
+    private static final int ROWS_A_SEGMENT = 2000;
+
+    @Override
+    public Found<StoredAttempt> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit) {
+        return search(
+                fromPosition,
+                endPosition,
+                limit,
+                info -> info.attempts() > 0
+                        && filter.fromEventMs() <= info.lastStampMs() + ClickRules.MAX_AHEAD_MS
+                        && filter.toEventMs() > info.firstStampMs() - ClickRules.MAX_AGE_MS,
+                stretch -> attempts(filter, stretch));
+    }
+
+    @Override
+    public Found<VerdictRow> verdicts(long fromPosition, long endPosition, int limit) {
+        return search(fromPosition, endPosition, limit, info -> info.verdicts() > 0, this::verdicts);
+    }
+
+    private <T> Found<T> search(
+            long fromPosition,
+            long endPosition,
+            int limit,
+            Predicate<SegmentInfo> mayMatch,
+            Function<Stretch, Found<T>> scan) {
+        List<T> rows = new ArrayList<>();
+        long work = 0;
+        for (int index = 0; index < history.segments(); index++) {
+            SegmentInfo info = history.info(index);
+            long from = Math.max(fromPosition, info.firstPosition());
+            long end = Math.min(endPosition, info.endPosition());
+            if (from >= end || !mayMatch.test(info)) {
+                continue;
+            }
+            if (rows.size() == limit || work >= ROWS_A_CALL) {
+                return new Found<>(rows, from);
+            }
+            Found<T> part = scan.apply(new Stretch(index, info, from, end, limit - rows.size()));
+            rows.addAll(part.rows());
+            if (part.nextPosition() < end) {
+                return new Found<>(rows, part.nextPosition());
+            }
+            work += end - from + ROWS_A_SEGMENT;
+        }
+        return new Found<>(rows, endPosition);
+    }
+
+    private Found<StoredAttempt> attempts(ClickFilter filter, Stretch stretch) {
+        Rows rows = history.rows(stretch.index());
+        if (rows == null) {
+            return archivedAttempts(filter, stretch);
+        }
+        byte[][] sources = rows.sources();
+        byte[] source = filter.source() == null ? null : filter.source().getBytes(UTF_8);
+        return scan(
+                rows,
+                stretch,
+                (position, row) -> row.decision() != Decision.INVALID && row.matches(filter, source, sources)
+                        ? new StoredAttempt(position, row.stampMs(), row.toAttempt(sources), row.decision())
+                        : null);
+    }
+
+    private Found<StoredAttempt> archivedAttempts(ClickFilter filter, Stretch stretch) {
+        Found<ArchivedRows.Row> found = archive.search(stretch.info().number())
+                .attempts(filter, stretch.fromPosition(), stretch.endPosition(), stretch.limit());
+        if (found.rows().isEmpty()) {
+            return new Found<>(List.of(), found.nextPosition());
+        }
+        long[] hashes = found.rows().stream()
+                .mapToLong(row -> history.hashOf(row.attempt().clickId()))
+                .sorted()
+                .distinct()
+                .toArray();
+        Map<Long, Decision> decisions = new HashMap<>();
+        for (Match match : history.locator(stretch.index()).matches(hashes, false)) {
+            decisions.put(stretch.info().firstPosition() + match.row(), match.decision());
+        }
+        return new Found<>(
+                found.rows().stream()
+                        .map(row -> new StoredAttempt(
+                                row.position(),
+                                row.stampMs(),
+                                row.attempt(),
+                                Objects.requireNonNull(decisions.get(row.position()))))
+                        .filter(stored -> stored.decision() != Decision.INVALID)
+                        .toList(),
+                found.nextPosition());
+    }
+
+    private Found<VerdictRow> verdicts(Stretch stretch) {
+        Rows rows = history.rows(stretch.index());
+        return rows == null
+                ? archive.search(stretch.info().number())
+                        .verdicts(stretch.fromPosition(), stretch.endPosition(), stretch.limit())
+                : scan(
+                        rows,
+                        stretch,
+                        (position, row) ->
+                                row.isVerdict() ? new VerdictRow(position, row.stampMs(), row.toVerdict()) : null);
+    }
+
+    private static <T> Found<T> scan(Rows rows, Stretch stretch, Picker<T> picker) {
+        List<T> picked = new ArrayList<>();
+        long position = stretch.fromPosition();
+        for (RowCursor row = null; position < stretch.endPosition() && picked.size() < stretch.limit(); position++) {
+            if (row == null || !row.next()) {
+                row = rows.readOnFrom((int) (position - stretch.info().firstPosition()));
+            }
+            T result = picker.pick(position, row);
+            if (result != null) {
+                picked.add(result);
+            }
+        }
+        return new Found<>(picked, position);
+    }
+}
