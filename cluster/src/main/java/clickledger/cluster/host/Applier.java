@@ -138,6 +138,7 @@ final class Applier {
                 configurations.put(index, configuration);
                 appliedIndex = index;
             }
+            case LogEntry.Fragment _ -> appliedIndex = index;
             case LogEntry.Data data -> {
                 // Set first, because the replica may save a checkpoint of this entry from within apply.
                 appliedIndex = index;

@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * ReadIndex for one term of leadership, on the loop. A read waits for a round of heartbeats that starts after it came,
+ * ReadIndex for one term of leadership, on the loop. A read waits for a round of term checks that starts after it came,
  * and for the entries that were committed by then. All the reads that come during one round share the next.
  */
 final class ReadBarriers {
-    /** Caps what a flood of reads can spend on heartbeats. */
+    /** Caps what a flood of reads can spend on messages. */
     private static final long MIN_ROUND_GAP_MS = 3;
 
     private final RaftMember member;

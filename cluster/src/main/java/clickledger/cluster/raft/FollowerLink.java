@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class FollowerLink extends LogAppenderBase {
     private static final int MAX_APPEND_BYTES = 4 << 20;
     private static final int MAX_APPEND_ENTRIES = 2048;
-    private static final int MAX_UNANSWERED_HEARTBEATS = 32;
 
     /** A follower this close to the end is served from memory. One further back may need the disk. */
     private static final int CACHED_ENTRIES = 2;
@@ -41,7 +40,7 @@ final class FollowerLink extends LogAppenderBase {
     final long term;
     private final RaftRpcRequestProto header;
     private final AtomicBoolean appending = new AtomicBoolean();
-    private final AtomicInteger unansweredHeartbeats = new AtomicInteger();
+    private final AtomicInteger unansweredReads = new AtomicInteger();
     private volatile boolean running;
     private volatile boolean resting;
     private volatile long resumeIndex;
@@ -70,7 +69,7 @@ final class FollowerLink extends LogAppenderBase {
         getFollower().setAttemptedToInstallSnapshot();
         running = true;
         rpc.links.add(this);
-        tick();
+        pump();
     }
 
     @Override
@@ -121,28 +120,30 @@ final class FollowerLink extends LogAppenderBase {
         return diskLow;
     }
 
-    void tick() {
-        if (RaftTiming.elapsedMs() - appendedMs >= RaftTiming.HEARTBEAT_MS / 2 || resting) {
-            heartbeat();
+    long matchIndex() {
+        return getFollower().getMatchIndex();
+    }
+
+    /** Null if an append has just done a heartbeat's job, or if the term is over. */
+    @Nullable
+    RaftCall heartbeatIfDue() {
+        if (RaftTiming.elapsedMs() - appendedMs < RaftTiming.HEARTBEAT_MS / 2 && !resting) {
+            return null;
+        }
+        try {
+            return call(RaftCall.Kind.HEARTBEAT, getPrevious(matchIndex() + 1), List.of());
+        } catch (RuntimeException _) {
+            // The term is over, or Ratis has closed the log.
+            return null;
         }
     }
 
-    /** Gives true if the follower was still in this term, or an earlier one, when it answered. */
-    CompletableFuture<Boolean> heartbeat() {
-        if (unansweredHeartbeats.get() > MAX_UNANSWERED_HEARTBEATS || !isRunning()) {
-            return CompletableFuture.completedFuture(false);
-        }
-        unansweredHeartbeats.incrementAndGet();
-        return CompletableFuture.completedFuture(RaftCall.Kind.HEARTBEAT)
-                .thenCompose(kind -> send(kind, getPrevious(getFollower().getMatchIndex() + 1), List.of()))
-                .thenApply(this::heartbeatAnswered)
-                .exceptionally(_ -> false)
-                .whenComplete((_, _) -> unansweredHeartbeats.decrementAndGet());
-    }
-
-    private boolean heartbeatAnswered(AppendEntriesReplyProto reply) {
-        if (reply.getResult() == AppendResult.NOT_LEADER) {
-            return false;
+    void heartbeatAnswered(RaftCall.Answer answer) {
+        AppendEntriesReplyProto reply = answered(answer);
+        if (reply.getResult() == AppendResult.NOT_LEADER
+                || !isRunning()
+                || !getRaftLog().isOpened()) {
+            return;
         }
         if (resumeIndex > 0 && getPrevious(reply.getFollowerCommit() + 1) != null) {
             getFollower().setNextIndex(reply.getFollowerCommit() + 1);
@@ -153,7 +154,26 @@ final class FollowerLink extends LogAppenderBase {
         }
         resting = false;
         pump();
-        return true;
+    }
+
+    /** Gives true if the follower had not moved on to a later term when it answered. */
+    CompletableFuture<Boolean> confirmTerm() {
+        unansweredReads.incrementAndGet();
+        return rpc.network
+                .transport
+                .call(
+                        peer.node(),
+                        new RaftNetwork.ReadTerm(rpc.shard, peer.incarnation()),
+                        RaftTiming.URGENT_TIMEOUT_MS)
+                .handle((answer, failure) -> {
+                    unansweredReads.decrementAndGet();
+                    return failure == null && answer.term() <= term;
+                });
+    }
+
+    /** Whether it is likely to answer {@link #confirmTerm} at once. */
+    boolean isPrompt() {
+        return unansweredReads.get() == 0 && silenceMs() < 2 * RaftTiming.HEARTBEAT_MS;
     }
 
     private void pump() {
@@ -195,7 +215,8 @@ final class FollowerLink extends LogAppenderBase {
             return CompletableFuture.completedFuture(null);
         }
         appendedMs = RaftTiming.elapsedMs();
-        return send(RaftCall.Kind.APPEND, previous, entries).thenAccept(reply -> appendAnswered(firstIndex, reply));
+        return rpc.send(peer.node(), call(RaftCall.Kind.APPEND, previous, entries))
+                .thenAccept(answer -> appendAnswered(firstIndex, answered(answer)));
     }
 
     private void appendAnswered(long firstIndex, AppendEntriesReplyProto reply) {
@@ -249,8 +270,7 @@ final class FollowerLink extends LogAppenderBase {
         }
     }
 
-    private CompletableFuture<AppendEntriesReplyProto> send(
-            RaftCall.Kind kind, @Nullable TermIndex previous, List<LogEntryProto> entries) {
+    private RaftCall call(RaftCall.Kind kind, @Nullable TermIndex previous, List<LogEntryProto> entries) {
         long commitIndex = getRaftLog().getLastCommittedIndex();
         long verifiedIndex = (previous == null ? -1 : previous.getIndex()) + entries.size();
         AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
@@ -266,8 +286,7 @@ final class FollowerLink extends LogAppenderBase {
         if (!isRunning()) {
             throw new IllegalStateException("term " + term + " is over");
         }
-        RaftCall call = new RaftCall(rpc.shard, kind, request.build().toByteArray(), commitIndex, resumeIndex);
-        return rpc.send(peer.node(), call).thenApply(this::answered);
+        return new RaftCall(rpc.shard, kind, request.build().toByteArray(), commitIndex, resumeIndex);
     }
 
     private AppendEntriesReplyProto answered(RaftCall.Answer answer) {

@@ -3,12 +3,11 @@ package clickledger.cluster.raft;
 import clickledger.cluster.identity.PeerId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
@@ -25,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Leadership {
     /** Ratis refuses proposals while a transfer is pending. */
     private static final long TRANSFER_TIMEOUT_MS = 500;
+
+    private static final long SLOW_ANSWER_MS = 20;
 
     private final PeerId self;
     private final TransportRpc rpc;
@@ -49,34 +50,24 @@ public final class Leadership {
     }
 
     /**
-     * Gives true once a quorum has answered a heartbeat sent after this call, in {@code term}. Ratis's own ReadIndex
-     * skips that round if the commit index has not moved, which is just how things look to a deposed leader.
+     * Gives true once a quorum has shown, after this call, that it is in no later term than {@code term}. Ratis's own
+     * ReadIndex skips that round if the commit index has not moved, which is just how things look to a deposed leader.
      */
     public CompletableFuture<Boolean> confirm(long term) {
         Voters quorum = voters.get();
-        List<FollowerLink> links =
-                links().stream().filter(link -> link.term == term).toList();
-        Set<PeerId> agreed = ConcurrentHashMap.newKeySet();
-        agreed.add(self);
-        boolean leads = leadsIn(term);
-        if (!leads || links.isEmpty()) {
-            return CompletableFuture.completedFuture(leads && quorum.isQuorum(agreed::contains));
+        List<FollowerLink> links = links();
+        links.removeIf(link -> link.term != term);
+        if (!leadsIn(term)) {
+            return CompletableFuture.completedFuture(false);
         }
-        CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
-        AtomicInteger awaited = new AtomicInteger(links.size());
-        for (FollowerLink link : links) {
-            link.heartbeat().thenAccept(inTerm -> {
-                if (inTerm) {
-                    agreed.add(link.peer);
-                }
-                boolean last = awaited.decrementAndGet() == 0;
-                boolean enough = quorum.isQuorum(agreed::contains);
-                if (enough || last) {
-                    confirmed.complete(enough);
-                }
-            });
-        }
-        return confirmed;
+        TermRound round = new TermRound(self, quorum);
+        // Asking a bare quorum halves the messages. The rest are asked if one of those is slow or says no.
+        List<FollowerLink> first = round.bareQuorum(links);
+        links.removeAll(first);
+        round.ask(first)
+                .completeOnTimeout(false, SLOW_ANSWER_MS, TimeUnit.MILLISECONDS)
+                .thenAccept(enough -> round.askLast(enough ? List.of() : links));
+        return round.confirmed();
     }
 
     /** Whether followers may be hearing this leader while it hears no quorum, so that nobody stands against it. */
@@ -100,7 +91,7 @@ public final class Leadership {
 
     /** Whether a follower that may be back soon still needs the entry at {@code index}. */
     public boolean isAwaited(long index) {
-        return links().stream().anyMatch(link -> link.getFollower().getMatchIndex() < index);
+        return links().stream().anyMatch(link -> link.matchIndex() < index);
     }
 
     /** The voters that have been fit to lead for at least {@code fitForMs}, the most up to date first. */
@@ -109,7 +100,7 @@ public final class Leadership {
         record Candidate(PeerId peer, long matchIndex) {}
         return links().stream()
                 .filter(link -> link.fitForMs() >= fitForMs && current.contains(link.peer))
-                .map(link -> new Candidate(link.peer, link.getFollower().getMatchIndex()))
+                .map(link -> new Candidate(link.peer, link.matchIndex()))
                 .sorted(Comparator.comparingLong(Candidate::matchIndex).reversed())
                 .map(Candidate::peer)
                 .toList();
@@ -149,6 +140,6 @@ public final class Leadership {
     }
 
     private List<FollowerLink> links() {
-        return List.copyOf(rpc.links);
+        return new ArrayList<>(rpc.links);
     }
 }

@@ -25,6 +25,7 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class RaftMember implements AutoCloseable {
     private final RaftServer.Division division;
     private final Leadership leadership;
     private final Backlog backlog = new Backlog();
+    private final Fragments fragments = new Fragments();
     private final ClientId proposer = ClientId.randomId();
     private volatile @Nullable ParsedVoters parsed;
     private long lastFlushIndex;
@@ -141,12 +143,25 @@ public final class RaftMember implements AutoCloseable {
 
     /** Appends an entry if this member still leads in {@code term}, and says whether it did. One caller at a time. */
     public boolean propose(long term, long proposalId, byte[] entry) {
+        int count = Fragments.count(entry.length);
+        for (int number = 0; number < count; number++) {
+            int offset = number * Fragments.MAX_BYTES;
+            int length = Math.min(Fragments.MAX_BYTES, entry.length - offset);
+            ByteString fragment = UnsafeByteOperations.unsafeWrap(entry, offset, length);
+            if (!append(term, Fragments.callId(proposalId, number, count), fragment)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean append(long term, long callId, ByteString data) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(proposer)
                 .setServerId(server.getId())
                 .setGroupId(division.getMemberId().getGroupId())
-                .setCallId(proposalId)
-                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .setCallId(callId)
+                .setMessage(Message.valueOf(data))
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         hooks.beginProposal(term);
@@ -159,7 +174,7 @@ public final class RaftMember implements AutoCloseable {
         return hooks.proposalAppended();
     }
 
-    /** Reads a committed entry for the replica to apply. It may wait for the disk. */
+    /** Reads the next committed entry for the replica to apply. It may wait for the disk. */
     public LogEntry take(long index) {
         LogEntryProto entry;
         try {
@@ -177,8 +192,11 @@ public final class RaftMember implements AutoCloseable {
             return new LogEntry.Configuration(entry.getTerm(), entry.toByteArray());
         }
         StateMachineLogEntryProto data = entry.getStateMachineLogEntry();
-        long proposalId = data.getClientId().equals(proposer.toByteString()) ? data.getCallId() : -1;
-        return new LogEntry.Data(entry.getTerm(), data.getLogData().toByteArray(), proposalId);
+        byte[] whole = fragments.add(data.getCallId(), data.getLogData());
+        boolean own = data.getClientId().equals(proposer.toByteString());
+        return whole == null
+                ? new LogEntry.Fragment(entry.getTerm())
+                : new LogEntry.Data(entry.getTerm(), whole, own ? Fragments.proposalId(data.getCallId()) : -1);
     }
 
     /** Drops log segments that a durable checkpoint covers, but keeps about {@code keepBytes} for slow followers. */

@@ -15,7 +15,7 @@ import org.apache.ratis.util.TimeDuration;
 /** Where we depart from Ratis's defaults. */
 final class RatisSettings {
     /** The largest entry, with room for Ratis's own fields. */
-    static final int MAX_RECORD_BYTES = (16 << 20) + 1024;
+    private static final int MAX_RECORD_BYTES = Fragments.MAX_BYTES + 1024;
 
     private RatisSettings() {}
 

@@ -28,6 +28,10 @@ public record Voters(long index, List<PeerId> current, List<PeerId> outgoing) {
     }
 
     private static boolean isMajority(List<PeerId> peers, Predicate<PeerId> agrees) {
-        return 2 * peers.stream().filter(agrees).count() > peers.size();
+        int agreed = 0;
+        for (PeerId peer : peers) {
+            agreed += agrees.test(peer) ? 1 : 0;
+        }
+        return 2 * agreed > peers.size();
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.host.TestCluster.Node;
+import clickledger.cluster.raft.RaftMember;
 import clickledger.core.replica.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -96,6 +97,16 @@ class ReplicationTest {
             assertThat(late.identity()).isEqualTo(identity);
             assertThat(Files.getLastModifiedTime(late.shardFile("files/numbers-0")))
                     .isEqualTo(written);
+        }
+    }
+
+    @Test
+    void theLargestEntryIsAppliedAndReplayed() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            cluster.add(1, RaftMember.MAX_ENTRY_BYTES - Long.BYTES);
+            cluster.node(2).stop();
+            cluster.node(2).start();
+            cluster.assertNothingLost();
         }
     }
 
