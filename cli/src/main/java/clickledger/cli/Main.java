@@ -9,6 +9,7 @@ import clickledger.cli.local.LocalCommand;
 import clickledger.cli.members.NodesCommand;
 import clickledger.cli.node.InitCommand;
 import clickledger.cli.node.NodeCommand;
+import clickledger.cli.status.StatusCommand;
 import clickledger.cli.token.TokenCommand;
 import clickledger.core.replica.Refusal;
 import java.nio.file.AccessDeniedException;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             LocalCommand.class,
             InitCommand.class,
+            StatusCommand.class,
             TokenCommand.class,
             ExportCommand.class,
             VerifyCommand.class,

@@ -10,11 +10,20 @@ final class DiskSpace {
 
     private final Path dataDir;
     private final long reserveBytes;
+    private volatile long freeBytes;
     private volatile boolean low;
 
     DiskSpace(Path dataDir, long reserveBytes) {
         this.dataDir = dataDir;
         this.reserveBytes = reserveBytes;
+    }
+
+    long freeBytes() {
+        return freeBytes;
+    }
+
+    long reserveBytes() {
+        return reserveBytes;
     }
 
     boolean isLow() {
@@ -23,7 +32,7 @@ final class DiskSpace {
 
     /** It takes a tenth more to recover, so that trimming a log doesn't flip the answer back and forth. */
     void measure() {
-        long freeBytes = dataDir.toFile().getUsableSpace();
+        freeBytes = dataDir.toFile().getUsableSpace();
         boolean lowNow = freeBytes < (low ? reserveBytes + reserveBytes / 10 : reserveBytes);
         if (lowNow != low) {
             LOG.warn(

@@ -18,6 +18,7 @@ record NodeServices(
         RaftNetwork raft,
         DiskIdentity identity,
         DiskSpace space,
+        Incidents incidents,
         Workers workers,
         Pacer catchUpPace) {
 

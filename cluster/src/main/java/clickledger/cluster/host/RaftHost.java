@@ -79,6 +79,7 @@ public final class RaftHost implements ReplicaHost {
                 new RaftNetwork(transport, workers.blocking()),
                 identity,
                 new DiskSpace(config.dataDir(), config.settings().get(Setting.DISK_RESERVE)),
+                new Incidents(),
                 workers,
                 new Pacer(config.settings().get(Setting.COPY_RATE)));
         RaftHost host = new RaftHost(services, factories);
@@ -163,6 +164,7 @@ public final class RaftHost implements ReplicaHost {
             return CompletableFuture.completedFuture(Done.DONE);
         });
         services.space().measure();
+        services.transport().serve(HostReport.Read.class, (_, _) -> CompletableFuture.completedFuture(hostReport()));
         for (ShardId shard : services.config().spec().allShards()) {
             boolean founds = services.identity().isBlank() && isFounder(shard);
             if (founds
@@ -176,6 +178,15 @@ public final class RaftHost implements ReplicaHost {
         every(500, services.space()::measure);
         every(1000, this::findLostReplicas);
         every(200, new Scrubber(services, keepers.values())::step);
+    }
+
+    private HostReport hostReport() {
+        Peers peers = services.peers();
+        List<Integer> heard = peers.directory().members().stream()
+                .map(Member::id)
+                .filter(peers::isUp)
+                .toList();
+        return services.incidents().report(services.space(), peers.trustedNowMs(heard).isPresent());
     }
 
     private synchronized ReplicaKeeper keep(ShardId shard, boolean invited) {

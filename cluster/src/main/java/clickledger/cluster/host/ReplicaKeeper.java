@@ -153,6 +153,7 @@ final class ReplicaKeeper {
         if (closed.isDone()) {
             return;
         }
+        services.incidents().replicaFailed();
         Throwable cause = Refusal.unwrap(failure);
         if (cause instanceof DamagedFileException damage) {
             suspects.add(damage.file());

@@ -51,6 +51,7 @@ final class Scrubber {
         }
         if (pass.isEmpty() && NodeServices.elapsedMs() >= nextPassMs) {
             runs().forEach(this::plan);
+            pass.add(services.incidents()::scrubPassEnded);
         }
         long endMs = NodeServices.elapsedMs() + STEP_MS;
         while (!pass.isEmpty() && NodeServices.elapsedMs() < endMs) {
@@ -115,6 +116,7 @@ final class Scrubber {
         FileCopier copier = new FileCopier(
                 services, run.shard, run.files, services.catchUpPace().until(run.ending::isDone));
         if (run.loop.offLoop(() -> copier.copyFromAny(file, 0))) {
+            services.incidents().repaired(run.shard, file.name());
             LOG.warn("{}: {} was damaged, and has been copied again from another replica", run.shard, file.name());
             return;
         }
@@ -126,6 +128,7 @@ final class Scrubber {
         if (stoppedFor.add(file) || copier.hasCheckpointWithout(List.of(file), own.index())) {
             run.failed(new DamagedFileException(file.name(), "no replica in reach has the same file"));
         } else {
+            services.incidents().cannotRepair(run.shard, file.name());
             LOG.error("{}: {} is damaged, and no replica in reach can repair it yet", run.shard, file.name());
         }
     }

@@ -133,7 +133,9 @@ public final class ClickShard implements Replica {
                 Math.max(0, machine.batches() - outbox.deliveredToAll()),
                 leader.queuedBytes(),
                 leader.refusedItems(),
-                checkpointer.lastTookMs());
+                checkpointer.lastTookMs(),
+                archive.unlistedSegments(),
+                leader.refusing());
     }
 
     private final class ArchiveOwner implements Archive.Owner {

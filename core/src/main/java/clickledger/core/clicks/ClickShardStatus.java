@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's view of its click shard.
@@ -11,6 +12,8 @@ import java.util.List;
  * @param queuedBytes what the leader has admitted and not yet proposed
  * @param refusedItems attempts and verdicts that this replica refused as overloaded since it started
  * @param lastCheckpointMs how long this replica's latest checkpoint took, files included
+ * @param unarchivedSegments rolled segments whose Parquet files are not on a majority yet
+ * @param refusing why it would refuse clicks now, in words that follow the shard's name
  */
 public record ClickShardStatus(
         boolean leading,
@@ -22,7 +25,9 @@ public record ClickShardStatus(
         long outboxBatches,
         long queuedBytes,
         long refusedItems,
-        long lastCheckpointMs) {
+        long lastCheckpointMs,
+        long unarchivedSegments,
+        @Nullable String refusing) {
 
     /**
      * Totals since the cluster was created, the same on every replica.

@@ -111,6 +111,12 @@ final class Leader {
         return true;
     }
 
+    /** Why attempts would be refused now. */
+    @Nullable
+    String refusing() {
+        return overload(attemptBacklog);
+    }
+
     private @Nullable String overload(Backlog backlog) {
         if (backlog.isFull()) {
             return "has too many writes waiting";

@@ -3,34 +3,30 @@ package clickledger.server.api;
 import clickledger.cluster.host.ReplicaReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
-import clickledger.core.ledger.CountReads;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.periods.GetClusterTime;
 import clickledger.core.periods.PeriodStatus;
 import clickledger.core.periods.SetClock;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.auth.TokenCache;
+import clickledger.server.health.ShardView;
+import clickledger.server.health.Survey;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import clickledger.server.http.Call;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
 import clickledger.server.http.Values;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as a whole: its status, this node's readiness, and the manual clock. */
 final class ClusterRoutes {
-    /** The status is wanted most when shards don't answer, so it doesn't wait long for them. */
-    private static final long STATUS_TIMEOUT_MS = 1_000;
-
     private final NodeServices node;
     private final Seals seals;
     private final TokenCache tokens;
@@ -78,13 +74,8 @@ final class ClusterRoutes {
         }
     }
 
-    /** One shard's replicas, by node id. Only a ledger shard has a watermark. */
-    record Shard(
-            String shard,
-            @Nullable Integer leader,
-            List<Integer> voters,
-            List<Integer> serving,
-            @Nullable Instant watermark) {}
+    /** Only a ledger shard has a watermark. */
+    record Shard(String shard, @JsonUnwrapped ShardView replicas, @Nullable Instant watermark) {}
 
     record Readiness(boolean ready) {}
 
@@ -102,7 +93,7 @@ final class ClusterRoutes {
         return List.of(
                 Route.get("/v1/status", "Time, watermark, nodes and shards; answered without a quorum too")
                         .allow(Role.values())
-                        .json(Status.class, _ -> status()),
+                        .json(Status.class, _ -> Survey.progress(node, seals).thenApply(this::status)),
                 Route.get("/health/ready", "Whether this node should be sent requests")
                         .open()
                         .json(Readiness.class, _ -> CompletableFuture.completedFuture(readiness())),
@@ -112,34 +103,12 @@ final class ClusterRoutes {
                         .json(Clock.class, this::setClock));
     }
 
-    private CompletableFuture<Status> status() {
-        CompletableFuture<Optional<Instant>> now = ifAnswered(node.shards()
-                .callLeader(ShardId.CONTROL, new GetClusterTime(), STATUS_TIMEOUT_MS)
-                .thenApply(time -> Instant.ofEpochMilli(time.nowMs())));
-        CompletableFuture<Optional<NextSeal>> nextSeal =
-                ifAnswered(seals.oldestUnsealed(STATUS_TIMEOUT_MS).thenApply(this::nextSeal));
-        Map<ShardId, CompletableFuture<Optional<Instant>>> watermarks = new HashMap<>();
-        for (ShardId shard : node.spec().shards(ShardId.Kind.LEDGER)) {
-            watermarks.put(
-                    shard,
-                    ifAnswered(node.shards()
-                            .callLeader(shard, new CountReads.ReadStatus(), STATUS_TIMEOUT_MS)
-                            .thenApply(ledger -> Instant.ofEpochMilli(ledger.watermarkMs()))));
-        }
-        List<CompletableFuture<?>> all = new ArrayList<>(watermarks.values());
-        all.addAll(List.of(now, nextSeal));
-        return CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> {
-            Map<ShardId, Instant> known = new HashMap<>();
-            watermarks.forEach((shard, watermark) -> watermark.join().ifPresent(time -> known.put(shard, time)));
-            return status(now.join().orElse(null), nextSeal.join().orElse(null), known);
-        });
-    }
-
-    private Status status(@Nullable Instant now, @Nullable NextSeal nextSeal, Map<ShardId, Instant> watermarks) {
+    private Status status(Survey.Progress progress) {
         ClusterSpec spec = node.spec();
-        List<NodeView> nodes = node.nodes().get();
+        Map<ShardId, Instant> watermarks = new HashMap<>();
+        progress.ledgers().forEach((shard, ledger) -> watermarks.put(shard, Instant.ofEpochMilli(ledger.watermarkMs())));
         return new Status(
-                now == null && !spec.manualClock() ? Instant.ofEpochMilli(System.currentTimeMillis()) : now,
+                progress.nowMs() == null ? null : Instant.ofEpochMilli(progress.nowMs()),
                 watermarks.size() == spec.ledgerShards() ? Collections.min(watermarks.values()) : null,
                 node.self(),
                 spec.clusterId(),
@@ -147,10 +116,10 @@ final class ClusterRoutes {
                 spec.clickShards(),
                 spec.ledgerShards(),
                 Billing.of(spec),
-                nextSeal,
-                nodes.stream().map(Node::of).toList(),
+                progress.nextSeal() == null ? null : nextSeal(progress.nextSeal()),
+                progress.nodes().stream().map(Node::of).toList(),
                 spec.allShards().stream()
-                        .map(shard -> shard(shard, nodes, watermarks.get(shard)))
+                        .map(shard -> new Shard(shard.toString(), ShardView.of(shard, progress.nodes()), watermarks.get(shard)))
                         .toList());
     }
 
@@ -162,30 +131,6 @@ final class ClusterRoutes {
                 status.waitingFor());
     }
 
-    /** The leader and the voters are those of the highest term that any node reports. */
-    private static Shard shard(ShardId shard, List<NodeView> nodes, @Nullable Instant watermark) {
-        Integer leader = null;
-        long term = -1;
-        List<Integer> voters = List.of();
-        List<Integer> serving = new ArrayList<>();
-        for (NodeView view : nodes) {
-            for (ReplicaReport replica : view.replicas()) {
-                if (!replica.shard().equals(shard)) {
-                    continue;
-                }
-                if (replica.serving()) {
-                    serving.add(view.member().id());
-                }
-                if (replica.term() > term || (replica.term() == term && replica.leading())) {
-                    term = replica.term();
-                    voters = replica.voters();
-                    leader = replica.leading() ? view.member().id() : null;
-                }
-            }
-        }
-        return new Shard(shard.toString(), leader, voters, serving, watermark);
-    }
-
     /** Asks only after this node's own shards, so that one shard's trouble doesn't unlist a large cluster's nodes. */
     private Readiness readiness() {
         List<NodeView> nodes = node.nodes().get();
@@ -194,7 +139,7 @@ final class ClusterRoutes {
                 .findAny()
                 .orElseThrow(() -> Problem.unavailable("this node is catching up"));
         for (ReplicaReport replica : own.replicas()) {
-            if (shard(replica.shard(), nodes, null).leader() == null) {
+            if (ShardView.of(replica.shard(), nodes).leader() == null) {
                 throw Problem.unavailable(replica.shard() + " has no leader in reach");
             }
         }
@@ -212,9 +157,5 @@ final class ClusterRoutes {
                 "now", Values.required("now", call.json(ClockSetting.class).now()));
         call.noteForAudit("now " + Instant.ofEpochMilli(nowMs));
         return node.ask(ShardId.CONTROL, new SetClock(nowMs)).thenApply(_ -> new Clock(Instant.ofEpochMilli(nowMs)));
-    }
-
-    private static <T> CompletableFuture<Optional<T>> ifAnswered(CompletableFuture<T> answer) {
-        return answer.thenApply(Optional::of).exceptionally(_ -> Optional.empty());
     }
 }

@@ -2,6 +2,7 @@ package clickledger.server.api;
 
 import clickledger.server.auth.TokenCache;
 import clickledger.server.auth.TokenRoutes;
+import clickledger.server.health.Health;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.HttpServer;
 import clickledger.server.http.OpenApi;
@@ -65,7 +66,7 @@ public final class HttpApi implements AutoCloseable {
     private static List<Route> routeTable(NodeServices node, TokenCache tokens, List<Route> moreRoutes) {
         Seals seals = new Seals(node);
         List<Route> routes = new ArrayList<>();
-        routes.addAll(new Gateway(node.spec(), node.shards(), node.metrics()).routes());
+        routes.addAll(new Gateway(node.spec(), node.shards(), node.transport(), node.metrics()).routes());
         routes.addAll(new CountRoutes(node).routes());
         routes.addAll(new LedgerRoutes(node).routes());
         routes.addAll(new StoryRoutes(node).routes());
@@ -75,6 +76,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new ClusterRoutes(node, seals, tokens).routes());
         routes.addAll(new TokenRoutes(node, tokens).routes());
         routes.addAll(new NodeRoutes(node).routes());
+        routes.add(Health.route(node, seals));
         routes.addAll(moreRoutes);
         routes.add(new MetricsRoute(node, seals).route());
         return OpenApi.describing(routes);

@@ -10,12 +10,14 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.Cursors;
+import clickledger.server.http.Parameter;
 import clickledger.server.http.Route;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ final class PeriodRoutes {
         return List.of(
                 Route.get("/v1/periods", "The billing periods up to today's, oldest first")
                         .allow(Role.FRAUD, Role.FINANCE)
+                        .query(Parameter.optional("from", "The first period to list."))
                         .paged()
                         .json(Periods.class, this::periods),
                 Route.get("/v1/periods/{period}", "Where one period stands, and once sealed its totals")
@@ -59,7 +62,7 @@ final class PeriodRoutes {
 
     private CompletableFuture<Periods> periods(Call call) {
         PeriodCursor cursor = call.cursor(PeriodCursor.class);
-        int from = cursor == null ? node.spec().firstPeriod() : cursor.period();
+        int from = cursor != null ? cursor.period() : Objects.requireNonNullElse(call.optionalPeriod("from"), node.spec().firstPeriod());
         return node.ask(ShardId.CONTROL, new ListPeriods(from, call.limit()))
                 .thenApply(page -> new Periods(
                         page.periods().stream().map(this::view).toList(),

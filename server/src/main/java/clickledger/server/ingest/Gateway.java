@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import clickledger.cluster.net.Transport;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Shards;
@@ -10,6 +11,7 @@ import clickledger.server.http.Route;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that take clicks and verdicts. */
@@ -47,11 +49,12 @@ public final class Gateway {
             @Nullable String reason,
             @Nullable Instant eventTime) {}
 
-    public Gateway(ClusterSpec spec, Shards shards, PrometheusRegistry metrics) {
+    public Gateway(ClusterSpec spec, Shards shards, Transport transport, PrometheusRegistry metrics) {
         clicks = new Intake<>(spec, shards, ClickPart::join, MAX_CLICKS_PER_SHARD, false);
         verdicts = new Intake<>(spec, shards, VerdictPart::join, MAX_VERDICTS_PER_SHARD, true);
         clickCounts = new ItemCounts(metrics, "attempts", clicks::unansweredItems);
         verdictCounts = new ItemCounts(metrics, "verdicts", verdicts::unansweredItems);
+        transport.serve(GatewayReport.Read.class, (_, _) -> CompletableFuture.completedFuture(clicks.report().plus(verdicts.report())));
     }
 
     public List<Route> routes() {

@@ -12,12 +12,18 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
 /** The way of one kind of item from a request's body to the click shards, and of the results back. */
 final class Intake<P extends Part> {
+    private static final long RECENT_NS = TimeUnit.SECONDS.toNanos(3);
+
     private final List<ShardQueue<P>> queues;
     private final boolean countsPending;
+    private final LongAdder refusedRequests = new LongAdder();
+    private volatile long refusedNs = System.nanoTime() - RECENT_NS;
 
     Intake(
             ClusterSpec spec,
@@ -40,12 +46,12 @@ final class Intake<P extends Part> {
         for (ShardQueue<P> queue : queues) {
             boolean full = queue.isFull();
             if (full && !queue.isStalled()) {
-                throw Problem.overloaded("the cluster is at its capacity; nothing was stored, so send it again");
+                throw counted(Problem.overloaded("the cluster is at its capacity; nothing was stored, so send it again"));
             }
             allFull &= full;
         }
         if (allFull) {
-            throw Problem.unavailable("no click shard is answering; nothing was stored, so send it again");
+            throw counted(Problem.unavailable("no click shard is answering; nothing was stored, so send it again"));
         }
     }
 
@@ -67,6 +73,16 @@ final class Intake<P extends Part> {
 
     int unansweredItems() {
         return queues.stream().mapToInt(ShardQueue::unansweredItems).sum();
+    }
+
+    GatewayReport report() {
+        return new GatewayReport(refusedRequests.sum(), System.nanoTime() - refusedNs < RECENT_NS);
+    }
+
+    private Problem counted(Problem refusal) {
+        refusedRequests.increment();
+        refusedNs = System.nanoTime();
+        return refusal;
     }
 
     private static List<ItemResult> append(List<ItemResult> all, List<ItemResult> more) {

@@ -1,5 +1,6 @@
 package clickledger.server.metrics;
 
+import clickledger.cluster.host.HostReport;
 import clickledger.cluster.host.ReplicaReport;
 import clickledger.cluster.net.Peers;
 import clickledger.core.clicks.ClickShardStatus;
@@ -10,6 +11,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.server.api.NodeServices;
 import clickledger.server.api.Seals;
+import clickledger.server.health.ShardView;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,12 +36,15 @@ final class ClusterMetrics {
     static CompletableFuture<Samples> gather(NodeServices node, Seals seals) {
         ClusterMetrics metrics = new ClusterMetrics(node, seals);
         List<CompletableFuture<?>> asked = new ArrayList<>();
-        for (Peers.NodeView view : node.nodes().get()) {
+        List<Peers.NodeView> nodes = node.nodes().get();
+        for (Peers.NodeView view : nodes) {
             metrics.peer(view);
             if (view.member().id() == node.self()) {
                 view.replicas().forEach(replica -> asked.add(metrics.replica(replica)));
             }
         }
+        asked.add(node.shards().callNode(node.self(), new HostReport.Read(), TIMEOUT_MS).thenAccept(metrics::host));
+        node.spec().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> metrics.samples);
     }
@@ -51,6 +56,25 @@ final class ClusterMetrics {
                 "node_ready", "Whether all the node's replicas serve.", peer, flag(view.state() == Peers.State.READY));
     }
 
+    private void host(HostReport host) {
+        Labels none = Labels.EMPTY;
+        samples.gauge("disk_free_bytes", "Free space on the data disk.", none, host.diskFreeBytes());
+        samples.gauge("disk_reserve_bytes", "Below this, writes are refused.", none, host.diskReserveBytes());
+        samples.counter("replica_failures", "Replicas that stopped by an error.", none, host.replicaFailures());
+        samples.counter("repaired_files", "Damaged files copied again from a peer.", none, host.repairedFiles());
+        samples.gauge("damaged_files", "Files that no peer could repair.", none, host.damagedFiles().size());
+        if (!node.spec().manualClock()) {
+            samples.gauge("clock_agrees", "Whether it is within 2 s of most nodes'.", none, flag(host.clockAgrees()));
+        }
+    }
+
+    private void group(ShardId id, ShardView view) {
+        Labels shard = Labels.of("shard", id.toString());
+        samples.gauge("shard_has_leader", "Whether this node hears a leader.", shard, flag(view.leader() != null));
+        samples.gauge("shard_voters", "The replicas that vote.", shard, view.voters().size());
+        samples.gauge("shard_serving_voters", "Those of them that this node hears serving.", shard, view.servingVoters());
+    }
+
     private CompletableFuture<?> replica(ReplicaReport replica) {
         ShardId id = replica.shard();
         Labels shard = Labels.of("shard", id.toString());
@@ -58,11 +82,6 @@ final class ClusterMetrics {
         samples.gauge("replica_leading", "Whether it leads its shard.", shard, flag(replica.leading()));
         samples.gauge("replica_term", "Its Raft term, which rises with each election.", shard, replica.term());
         samples.gauge("replica_applied_index", "Its last applied log entry.", shard, replica.appliedIndex());
-        samples.gauge(
-                "replica_voters",
-                "The voters of its shard.",
-                shard,
-                replica.voters().size());
         if (id.kind() != ShardId.Kind.CLICK && !replica.leading()) {
             return CompletableFuture.completedFuture(samples);
         }
@@ -93,6 +112,7 @@ final class ClusterMetrics {
                 shard,
                 status.hotAds().size());
         samples.gauge("shard_outbox_bytes", "Batches that a ledger shard still lacks.", shard, status.outboxBytes());
+        samples.gauge("shard_unarchived_segments", "Not yet Parquet on a majority.", shard, status.unarchivedSegments());
         samples.gauge("shard_queued_bytes", "Admitted and not yet proposed.", shard, status.queuedBytes());
         samples.gauge(
                 "shard_checkpoint_duration_seconds",
@@ -115,7 +135,7 @@ final class ClusterMetrics {
         return askHere(ShardId.CONTROL, new GetClusterTime())
                 .thenAcceptBoth(seals.oldestUnsealed(TIMEOUT_MS), (time, period) -> {
                     long cutMs = node.spec().calendar().cutMs(period.period());
-                    samples.gauge("time_timestamp_seconds", "The cluster time.", Labels.EMPTY, seconds(time.nowMs()));
+                    samples.gauge("cluster_timestamp_seconds", "The cluster time.", Labels.EMPTY, seconds(time.nowMs()));
                     samples.gauge(
                             "seal_delay_seconds",
                             "How long the oldest unsealed period is past its cut; 0 before it.",

@@ -166,9 +166,10 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     @Override
     @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
-        return node == self()
-                ? (CompletableFuture<R>) services.get(request.getClass()).apply(request)
-                : CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " is down"));
+        var service = node == self() ? services.get(request.getClass()) : null;
+        return service != null
+                ? (CompletableFuture<R>) service.apply(request)
+                : CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " is away"));
     }
 
     @Override

@@ -37,6 +37,16 @@ class RolesTest {
             GET /v1/status: ingest advertiser fraud finance operator
             GET /v1/whoami: ingest advertiser fraud finance operator
             POST /v1/clock: operator
+            GET /v1/health: operator
+            GET /v1/periods/{period}/seal: finance operator
+            GET /v1/periods/{period}/archive/{shard}: finance operator
+            GET /v1/archive/{shard}/{name}: finance operator
+            GET /v1/periods/{period}/ledger/{shard}/{table}: finance operator
+            GET /v1/nodes: operator
+            POST /v1/nodes: operator
+            POST /v1/nodes/{node}/address: operator
+            POST /v1/nodes/{node}/duty: operator
+            POST /v1/replicas: operator
             POST /v1/tokens: operator
             GET /v1/tokens: operator
             DELETE /v1/tokens/{name}: operator

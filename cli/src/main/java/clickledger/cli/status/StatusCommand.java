@@ -1,0 +1,108 @@
+package clickledger.cli.status;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.DurationConverter;
+import clickledger.cli.api.Output;
+import clickledger.client.ApiException;
+import clickledger.client.ClickLedgerClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** {@code clickledger status}. Any one node that is up can answer it. */
+@Command(
+        name = "status",
+        description = "Say whether the cluster is accepting, replicated, fresh and sealing. Exits 1 if it is not.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class StatusCommand implements Callable<Integer> {
+    private static final Duration WATCH_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration WAIT_INTERVAL = Duration.ofMillis(500);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Option(names = "--watch", description = "Report every 2 s, with rates, until interrupted or until --wait ends.")
+    private boolean watch;
+
+    @Option(
+            names = "--wait",
+            arity = "0..1",
+            fallbackValue = "5m",
+            converter = DurationConverter.class,
+            paramLabel = "DURATION",
+            description = "Wait until the cluster is healthy, at most this long (${FALLBACK-VALUE}).")
+    private @Nullable Duration wait;
+
+    private @Nullable JsonNode reported;
+
+    /** One look at the cluster: its health, if a node answered, and the first thing that is wrong. */
+    private record Look(@Nullable JsonNode health, @Nullable String problem) {}
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        long startNs = System.nanoTime();
+        try (ClickLedgerClient client =
+                cluster.client().readTimeout(READ_TIMEOUT).open()) {
+            for (String awaited = ""; ; Thread.sleep(watch ? WATCH_INTERVAL : WAIT_INTERVAL)) {
+                Look look = look(client);
+                boolean last = wait == null
+                        ? !watch
+                        : look.problem() == null || System.nanoTime() - startNs >= wait.toNanos();
+                if (look.health() != null && (watch || last)) {
+                    report(look.health());
+                }
+                if (last) {
+                    return exitCode(look);
+                }
+                boolean news = watch ? look.health() == null : !awaited.equals(look.problem());
+                if (news) {
+                    awaited = String.valueOf(look.problem());
+                    output.progress("waiting: %s", awaited);
+                }
+            }
+        }
+    }
+
+    private static Look look(ClickLedgerClient client) {
+        try {
+            JsonNode health = client.get("/v1/health");
+            Optional<String> problem = health.get("checks")
+                    .valueStream()
+                    .filter(check -> !check.get("ok").booleanValue())
+                    .map(check -> "not " + check.get("name").stringValue() + ": "
+                            + check.at("/problems/0").stringValue())
+                    .findFirst();
+            return new Look(health, problem.orElse(null));
+        } catch (ApiException e) {
+            // Waiting cures no wrong token.
+            if (e.status() / 100 == 4) {
+                throw e;
+            }
+            return new Look(null, "no node answers: " + e.getMessage());
+        }
+    }
+
+    private void report(JsonNode health) {
+        output.report(health, _ -> new StatusPrinter(output, health, reported).print());
+        reported = health;
+    }
+
+    private int exitCode(Look look) {
+        if (look.problem() == null) {
+            return ExitCode.OK;
+        }
+        output.progress("clickledger: %s", look.problem());
+        return ExitCode.SOFTWARE;
+    }
+}

@@ -1,0 +1,97 @@
+package clickledger.cli.status;
+
+import clickledger.cli.api.Output;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Prints an answer of {@code GET /v1/health}.
+ *
+ * @param earlier the answer before it, which gives the rates
+ */
+record StatusPrinter(Output output, JsonNode health, @Nullable JsonNode earlier) {
+    private static final String CHECK_ROW = "%-11s %-4s %s";
+    private static final String NODE_ROW = "%-5s %-12s %-12s %10s  %s";
+    private static final String SHARD_ROW = "%-10s %-7s %16s %12s %10s";
+    private static final String UNKNOWN = "-";
+    private static final double GIB = 1 << 30;
+
+    void print() {
+        if (earlier != null) {
+            output.line("");
+        }
+        output.line(
+                "%s at %s, as node %s sees it",
+                health.get("healthy").booleanValue() ? "healthy" : "UNHEALTHY",
+                health.get("now").stringValue("an unknown time"),
+                health.get("node"));
+        health.get("checks").forEach(this::printCheck);
+        output.line("");
+        output.line(NODE_ROW, "node", "state", "zone", "disk free", "url");
+        health.get("nodes").forEach(this::printNode);
+        output.line("");
+        output.line(SHARD_ROW, "shard", "leader", "attempts/entries", "a second", "lag");
+        printShards("click_shards", "attempts");
+        printShards("ledger_shards", "entries");
+    }
+
+    private void printCheck(JsonNode check) {
+        String name = check.get("name").stringValue();
+        JsonNode problems = check.get("problems");
+        if (problems.isEmpty()) {
+            output.line("%-11s yes", name);
+        }
+        for (int i = 0; i < problems.size(); i++) {
+            output.line(CHECK_ROW, i == 0 ? name : "", i == 0 ? "NO" : "", problems.get(i).stringValue());
+        }
+    }
+
+    private void printNode(JsonNode node) {
+        output.line(
+                NODE_ROW,
+                node.get("id"),
+                node.get("state").stringValue(),
+                node.get("zone").stringValue(),
+                shown(node.get("disk_free_bytes"), bytes -> String.format(Locale.ROOT, "%.1f GiB", bytes / GIB)),
+                node.get("url").stringValue());
+    }
+
+    private void printShards(String list, String total) {
+        for (int i = 0; i < health.get(list).size(); i++) {
+            JsonNode shard = health.get(list).get(i);
+            String pointer = "/" + list + "/" + i + "/figures/" + total;
+            output.line(
+                    SHARD_ROW,
+                    shard.get("shard").stringValue(),
+                    shown(shard.get("leader"), Long::toString),
+                    shown(health.at(pointer), StatusPrinter::grouped),
+                    rate(pointer),
+                    shown(shard.at("/figures/lag_ms"), ms -> String.format(Locale.ROOT, "%.1f s", ms / 1000.0)));
+        }
+    }
+
+    private String rate(String pointer) {
+        if (earlier == null || !earlier.at(pointer).isNumber()) {
+            return UNKNOWN;
+        }
+        long before = earlier.at(pointer).longValue();
+        long elapsedMs = Duration.between(measuredAt(earlier), measuredAt(health)).toMillis();
+        return shown(health.at(pointer), now -> grouped((now - before) * 1000 / Math.max(1, elapsedMs)));
+    }
+
+    private static Instant measuredAt(JsonNode health) {
+        return Instant.parse(health.get("measured_at").stringValue());
+    }
+
+    private static String shown(JsonNode number, LongFunction<String> format) {
+        return number.isNumber() ? format.apply(number.longValue()) : UNKNOWN;
+    }
+
+    private static String grouped(long number) {
+        return String.format(Locale.ROOT, "%,d", number);
+    }
+}

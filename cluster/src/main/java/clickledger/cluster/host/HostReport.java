@@ -1,0 +1,25 @@
+package clickledger.cluster.host;
+
+import clickledger.core.replica.Request;
+import java.util.List;
+
+/**
+ * The state of a node's disk and clock, and the trouble that it has had since it started.
+ *
+ * @param clockAgrees whether its clock is within 2 s of a majority of the nodes that it hears
+ * @param replicaFailures how often a replica has stopped by an error, and started again
+ * @param repairedFiles how many damaged files were copied again from another replica while serving
+ * @param damagedFiles those that no replica in reach could repair, as {@code shard/name}
+ */
+public record HostReport(
+        long diskFreeBytes,
+        long diskReserveBytes,
+        boolean diskLow,
+        boolean clockAgrees,
+        long replicaFailures,
+        long repairedFiles,
+        List<String> damagedFiles) {
+
+    /** Asks a node. */
+    public record Read() implements Request<HostReport> {}
+}

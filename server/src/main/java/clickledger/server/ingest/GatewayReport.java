@@ -1,0 +1,18 @@
+package clickledger.server.ingest;
+
+import clickledger.core.replica.Request;
+
+/**
+ * How a node's gateway is coping.
+ *
+ * @param refusedRequests the writes that it has refused whole for lack of room in a shard, since it started
+ * @param refusing whether it has done so in the last few seconds
+ */
+public record GatewayReport(long refusedRequests, boolean refusing) {
+    /** Asks a node. */
+    public record Read() implements Request<GatewayReport> {}
+
+    GatewayReport plus(GatewayReport other) {
+        return new GatewayReport(refusedRequests + other.refusedRequests, refusing || other.refusing);
+    }
+}
