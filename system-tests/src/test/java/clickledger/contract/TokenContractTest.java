@@ -8,13 +8,9 @@ import static clickledger.contract.ManualCluster.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.cli.Main;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,17 +22,11 @@ class TokenContractTest {
     Path directory;
 
     private String token(int exitCode, String... arguments) {
-        StringWriter out = new StringWriter();
-        StringWriter err = new StringWriter();
-        String[] line = Stream.of(List.of("token"), List.of(arguments), List.of("--dir", directory.toString()))
-                .flatMap(List::stream)
-                .toArray(String[]::new);
-        int exited = Main.commandLine()
-                .setOut(new PrintWriter(out))
-                .setErr(new PrintWriter(err))
-                .execute(line);
-        assertThat(exited).as(err.toString()).isEqualTo(exitCode);
-        return (exitCode == 0 ? out : err).toString().strip();
+        Command command = Command.run(
+                directory,
+                Stream.concat(Stream.of("token"), Stream.of(arguments)).toArray(String[]::new));
+        assertThat(command.exitCode()).as(command.err()).isEqualTo(exitCode);
+        return exitCode == 0 ? command.out() : command.err();
     }
 
     @Test

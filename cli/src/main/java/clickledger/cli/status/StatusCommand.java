@@ -56,9 +56,8 @@ public final class StatusCommand implements Callable<Integer> {
                 cluster.client().readTimeout(READ_TIMEOUT).open()) {
             for (String awaited = ""; ; Thread.sleep(watch ? WATCH_INTERVAL : WAIT_INTERVAL)) {
                 Look look = look(client);
-                boolean last = wait == null
-                        ? !watch
-                        : look.problem() == null || System.nanoTime() - startNs >= wait.toNanos();
+                boolean last =
+                        wait == null ? !watch : look.problem() == null || System.nanoTime() - startNs >= wait.toNanos();
                 if (look.health() != null && (watch || last)) {
                     report(look.health());
                 }

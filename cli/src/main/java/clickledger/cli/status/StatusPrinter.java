@@ -13,7 +13,8 @@ import tools.jackson.databind.JsonNode;
  *
  * @param earlier the answer before it, which gives the rates
  */
-record StatusPrinter(Output output, JsonNode health, @Nullable JsonNode earlier) {
+record StatusPrinter(
+        Output output, JsonNode health, @Nullable JsonNode earlier) {
     private static final String CHECK_ROW = "%-11s %-4s %s";
     private static final String NODE_ROW = "%-5s %-12s %-12s %10s  %s";
     private static final String SHARD_ROW = "%-10s %-7s %16s %12s %10s";
@@ -46,7 +47,11 @@ record StatusPrinter(Output output, JsonNode health, @Nullable JsonNode earlier)
             output.line("%-11s yes", name);
         }
         for (int i = 0; i < problems.size(); i++) {
-            output.line(CHECK_ROW, i == 0 ? name : "", i == 0 ? "NO" : "", problems.get(i).stringValue());
+            output.line(
+                    CHECK_ROW,
+                    i == 0 ? name : "",
+                    i == 0 ? "NO" : "",
+                    problems.get(i).stringValue());
         }
     }
 
@@ -79,7 +84,8 @@ record StatusPrinter(Output output, JsonNode health, @Nullable JsonNode earlier)
             return UNKNOWN;
         }
         long before = earlier.at(pointer).longValue();
-        long elapsedMs = Duration.between(measuredAt(earlier), measuredAt(health)).toMillis();
+        long elapsedMs =
+                Duration.between(measuredAt(earlier), measuredAt(health)).toMillis();
         return shown(health.at(pointer), now -> grouped((now - before) * 1000 / Math.max(1, elapsedMs)));
     }
 

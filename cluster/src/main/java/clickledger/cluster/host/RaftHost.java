@@ -186,7 +186,8 @@ public final class RaftHost implements ReplicaHost {
                 .map(Member::id)
                 .filter(peers::isUp)
                 .toList();
-        return services.incidents().report(services.space(), peers.trustedNowMs(heard).isPresent());
+        return services.incidents()
+                .report(services.space(), peers.trustedNowMs(heard).isPresent());
     }
 
     private synchronized ReplicaKeeper keep(ShardId shard, boolean invited) {

@@ -11,11 +11,11 @@ import clickledger.core.tokens.Role;
 import clickledger.server.auth.TokenCache;
 import clickledger.server.health.ShardView;
 import clickledger.server.health.Survey;
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import clickledger.server.http.Call;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
 import clickledger.server.http.Values;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Collections;
@@ -75,7 +75,10 @@ final class ClusterRoutes {
     }
 
     /** Only a ledger shard has a watermark. */
-    record Shard(String shard, @JsonUnwrapped ShardView replicas, @Nullable Instant watermark) {}
+    record Shard(
+            String shard,
+            @JsonUnwrapped ShardView replicas,
+            @Nullable Instant watermark) {}
 
     record Readiness(boolean ready) {}
 
@@ -106,7 +109,8 @@ final class ClusterRoutes {
     private Status status(Survey.Progress progress) {
         ClusterSpec spec = node.spec();
         Map<ShardId, Instant> watermarks = new HashMap<>();
-        progress.ledgers().forEach((shard, ledger) -> watermarks.put(shard, Instant.ofEpochMilli(ledger.watermarkMs())));
+        progress.ledgers()
+                .forEach((shard, ledger) -> watermarks.put(shard, Instant.ofEpochMilli(ledger.watermarkMs())));
         return new Status(
                 progress.nowMs() == null ? null : Instant.ofEpochMilli(progress.nowMs()),
                 watermarks.size() == spec.ledgerShards() ? Collections.min(watermarks.values()) : null,
@@ -119,7 +123,8 @@ final class ClusterRoutes {
                 progress.nextSeal() == null ? null : nextSeal(progress.nextSeal()),
                 progress.nodes().stream().map(Node::of).toList(),
                 spec.allShards().stream()
-                        .map(shard -> new Shard(shard.toString(), ShardView.of(shard, progress.nodes()), watermarks.get(shard)))
+                        .map(shard -> new Shard(
+                                shard.toString(), ShardView.of(shard, progress.nodes()), watermarks.get(shard)))
                         .toList());
     }
 

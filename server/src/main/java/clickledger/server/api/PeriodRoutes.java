@@ -62,7 +62,10 @@ final class PeriodRoutes {
 
     private CompletableFuture<Periods> periods(Call call) {
         PeriodCursor cursor = call.cursor(PeriodCursor.class);
-        int from = cursor != null ? cursor.period() : Objects.requireNonNullElse(call.optionalPeriod("from"), node.spec().firstPeriod());
+        int from = cursor != null
+                ? cursor.period()
+                : Objects.requireNonNullElse(
+                        call.optionalPeriod("from"), node.spec().firstPeriod());
         return node.ask(ShardId.CONTROL, new ListPeriods(from, call.limit()))
                 .thenApply(page -> new Periods(
                         page.periods().stream().map(this::view).toList(),

@@ -123,7 +123,9 @@ final class Diagnosis {
         if (view.servingVoters() == 0) {
             return "no replica serves";
         }
-        return view.servingVoters() < wanted ? "only " + view.servingVoters() + " of " + wanted + " replicas serve" : "";
+        return view.servingVoters() < wanted
+                ? "only " + view.servingVoters() + " of " + wanted + " replicas serve"
+                : "";
     }
 
     private List<String> fresh() {
@@ -133,7 +135,8 @@ final class Diagnosis {
             if (status == null) {
                 problems.add(leaderless(shard));
             } else if (behindMs(status.watermarkMs()) > MAX_LAG_MS) {
-                problems.add(shard + " is " + inWords(behindMs(status.watermarkMs())) + " behind, " + heldBackBy(status));
+                problems.add(
+                        shard + " is " + inWords(behindMs(status.watermarkMs())) + " behind, " + heldBackBy(status));
             }
         }
         return problems;
@@ -146,7 +149,9 @@ final class Diagnosis {
                 sources.add(ShardId.click(source));
             }
         }
-        return sources.isEmpty() ? "with revisions waiting to be published" : "waiting for batches from " + listed(sources);
+        return sources.isEmpty()
+                ? "with revisions waiting to be published"
+                : "waiting for batches from " + listed(sources);
     }
 
     private List<String> sealing() {

@@ -109,7 +109,8 @@ public record Health(
     private record Ad(long advertiserId, long adId) {}
 
     public static Route route(NodeServices node, Seals seals) {
-        return Route.get("/v1/health", "Whether the cluster is accepting, replicated, fresh and sealing, and if not why")
+        return Route.get(
+                        "/v1/health", "Whether the cluster is accepting, replicated, fresh and sealing, and if not why")
                 .json(Health.class, _ -> Survey.take(node, seals).thenApply(survey -> of(survey, node.self())));
     }
 

@@ -76,12 +76,14 @@ public record Survey(Progress progress, Details details) {
     private static CompletableFuture<Details> details(NodeServices node) {
         List<Integer> ids =
                 node.nodes().get().stream().map(view -> view.member().id()).toList();
-        var replicas = ifAnswered(ask(node, ShardId.CONTROL, new RosterChange.Read()).thenApply(Roster::replicas));
+        var replicas =
+                ifAnswered(ask(node, ShardId.CONTROL, new RosterChange.Read()).thenApply(Roster::replicas));
         var clicks = fromEach(node.spec().shards(ShardId.Kind.CLICK), shard -> ask(node, shard, new ReadClickStatus()));
         var hosts = fromEach(ids, id -> node.shards().callNode(id, new HostReport.Read(), TIMEOUT_MS));
         var gateways = fromEach(ids, id -> node.shards().callNode(id, new GatewayReport.Read(), TIMEOUT_MS));
         return CompletableFuture.allOf(replicas, clicks, hosts, gateways)
-                .thenApply(_ -> new Details(replicas.join().orElse(null), clicks.join(), hosts.join(), gateways.join()));
+                .thenApply(
+                        _ -> new Details(replicas.join().orElse(null), clicks.join(), hosts.join(), gateways.join()));
     }
 
     private static <R> CompletableFuture<R> ask(NodeServices node, ShardId shard, Request<R> request) {

@@ -54,7 +54,9 @@ public final class Gateway {
         verdicts = new Intake<>(spec, shards, VerdictPart::join, MAX_VERDICTS_PER_SHARD, true);
         clickCounts = new ItemCounts(metrics, "attempts", clicks::unansweredItems);
         verdictCounts = new ItemCounts(metrics, "verdicts", verdicts::unansweredItems);
-        transport.serve(GatewayReport.Read.class, (_, _) -> CompletableFuture.completedFuture(clicks.report().plus(verdicts.report())));
+        transport.serve(
+                GatewayReport.Read.class,
+                (_, _) -> CompletableFuture.completedFuture(clicks.report().plus(verdicts.report())));
     }
 
     public List<Route> routes() {

@@ -46,7 +46,8 @@ final class Intake<P extends Part> {
         for (ShardQueue<P> queue : queues) {
             boolean full = queue.isFull();
             if (full && !queue.isStalled()) {
-                throw counted(Problem.overloaded("the cluster is at its capacity; nothing was stored, so send it again"));
+                throw counted(
+                        Problem.overloaded("the cluster is at its capacity; nothing was stored, so send it again"));
             }
             allFull &= full;
         }

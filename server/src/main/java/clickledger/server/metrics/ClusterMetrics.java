@@ -43,7 +43,9 @@ final class ClusterMetrics {
                 view.replicas().forEach(replica -> asked.add(metrics.replica(replica)));
             }
         }
-        asked.add(node.shards().callNode(node.self(), new HostReport.Read(), TIMEOUT_MS).thenAccept(metrics::host));
+        asked.add(node.shards()
+                .callNode(node.self(), new HostReport.Read(), TIMEOUT_MS)
+                .thenAccept(metrics::host));
         node.spec().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> metrics.samples);
@@ -62,7 +64,11 @@ final class ClusterMetrics {
         samples.gauge("disk_reserve_bytes", "Below this, writes are refused.", none, host.diskReserveBytes());
         samples.counter("replica_failures", "Replicas that stopped by an error.", none, host.replicaFailures());
         samples.counter("repaired_files", "Damaged files copied again from a peer.", none, host.repairedFiles());
-        samples.gauge("damaged_files", "Files that no peer could repair.", none, host.damagedFiles().size());
+        samples.gauge(
+                "damaged_files",
+                "Files that no peer could repair.",
+                none,
+                host.damagedFiles().size());
         if (!node.spec().manualClock()) {
             samples.gauge("clock_agrees", "Whether it is within 2 s of most nodes'.", none, flag(host.clockAgrees()));
         }
@@ -71,8 +77,10 @@ final class ClusterMetrics {
     private void group(ShardId id, ShardView view) {
         Labels shard = Labels.of("shard", id.toString());
         samples.gauge("shard_has_leader", "Whether this node hears a leader.", shard, flag(view.leader() != null));
-        samples.gauge("shard_voters", "The replicas that vote.", shard, view.voters().size());
-        samples.gauge("shard_serving_voters", "Those of them that this node hears serving.", shard, view.servingVoters());
+        samples.gauge(
+                "shard_voters", "The replicas that vote.", shard, view.voters().size());
+        samples.gauge(
+                "shard_serving_voters", "Those of them that this node hears serving.", shard, view.servingVoters());
     }
 
     private CompletableFuture<?> replica(ReplicaReport replica) {
@@ -112,7 +120,8 @@ final class ClusterMetrics {
                 shard,
                 status.hotAds().size());
         samples.gauge("shard_outbox_bytes", "Batches that a ledger shard still lacks.", shard, status.outboxBytes());
-        samples.gauge("shard_unarchived_segments", "Not yet Parquet on a majority.", shard, status.unarchivedSegments());
+        samples.gauge(
+                "shard_unarchived_segments", "Not yet Parquet on a majority.", shard, status.unarchivedSegments());
         samples.gauge("shard_queued_bytes", "Admitted and not yet proposed.", shard, status.queuedBytes());
         samples.gauge(
                 "shard_checkpoint_duration_seconds",
@@ -135,7 +144,8 @@ final class ClusterMetrics {
         return askHere(ShardId.CONTROL, new GetClusterTime())
                 .thenAcceptBoth(seals.oldestUnsealed(TIMEOUT_MS), (time, period) -> {
                     long cutMs = node.spec().calendar().cutMs(period.period());
-                    samples.gauge("cluster_timestamp_seconds", "The cluster time.", Labels.EMPTY, seconds(time.nowMs()));
+                    samples.gauge(
+                            "cluster_timestamp_seconds", "The cluster time.", Labels.EMPTY, seconds(time.nowMs()));
                     samples.gauge(
                             "seal_delay_seconds",
                             "How long the oldest unsealed period is past its cut; 0 before it.",

@@ -279,6 +279,7 @@ class ReadsTest {
         assertThat(status.get("watermark").stringValue()).isEqualTo("2027-01-05T11:59:59.999Z");
         assertThat(status.at("/shards/0/leader").intValue()).isEqualTo(2);
         assertThat(client.as(null).get("/health/ready").status()).isEqualTo(200);
+        described.checkAnswer("get", "/v1/health", client.get("/v1/health"));
         described.checkAnswer("get", "/v1/periods", client.get("/v1/periods"));
     }
 

@@ -1,0 +1,134 @@
+# Prometheus alert rules for one cluster, scraped as the job "clickledger". Each has a section in docs/runbooks.md.
+groups:
+  - name: clickledger
+    rules:
+      - alert: ShardHasNoLeader
+        expr: max by (shard) (clickledger_shard_has_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.shard }} has no leader."
+          runbook: docs/runbooks.md#shardhasnoleader
+
+      - alert: WritesRefused
+        expr: |
+          sum(rate(clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code=~"429|5.."}[2m]))
+            / sum(rate(clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks"}[2m])) > 0.05
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests with clicks must be sent again."
+          runbook: docs/runbooks.md#writesrefused
+
+      - alert: ConfirmationsSlow
+        expr: |
+          histogram_quantile(0.99,
+            sum by (le) (rate(clickledger_http_request_duration_seconds_bucket{method="POST", route="/v1/clicks"}[5m]))) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of confirmation is {{ $value | humanizeDuration }}."
+          runbook: docs/runbooks.md#confirmationsslow
+
+      - alert: ClicksRejected
+        expr: |
+          sum(rate(clickledger_gateway_attempts_total{result=~"invalid|too_old|in_future"}[5m]))
+            / sum(rate(clickledger_gateway_attempts_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the attempts are rejected, and will not be billed."
+          runbook: docs/runbooks.md#clicksrejected
+
+      - alert: NodeDown
+        expr: up{job="clickledger"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down."
+          runbook: docs/runbooks.md#nodedown
+
+      - alert: ShardLacksReplicas
+        expr: max by (shard) (clickledger_shard_serving_voters) < max by (shard) (max_over_time(clickledger_shard_voters[1h]))
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} replicas of {{ $labels.shard }} serve."
+          runbook: docs/runbooks.md#shardlacksreplicas
+
+      - alert: ElectionsFrequent
+        expr: max by (shard) (changes(clickledger_replica_term[15m])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.shard }} keeps holding elections."
+          runbook: docs/runbooks.md#electionsfrequent
+
+      - alert: ReplicaFailing
+        expr: increase(clickledger_replica_failures_total[15m]) > 3
+        labels: {severity: page}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} keeps stopping."
+          runbook: docs/runbooks.md#replicafailing
+
+      - alert: WatermarkLagging
+        expr: scalar(max(clickledger_cluster_timestamp_seconds)) - max by (shard) (clickledger_ledger_watermark_timestamp_seconds) > 90
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The counts of {{ $labels.shard }} are {{ $value | humanizeDuration }} old."
+          runbook: docs/runbooks.md#watermarklagging
+
+      - alert: OutboxFilling
+        expr: max by (shard) (clickledger_shard_outbox_bytes) > 2^30
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.shard }} holds {{ $value | humanize1024 }}B for ledger shards, and refuses clicks at 4 GiB."
+          runbook: docs/runbooks.md#outboxfilling
+
+      - alert: ArchiveBehind
+        expr: min by (shard) (clickledger_shard_unarchived_segments) > 8
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.shard }} has {{ $value }} segments that are not archived."
+          runbook: docs/runbooks.md#archivebehind
+
+      - alert: SealLate
+        expr: max(clickledger_seal_delay_seconds) > 1800
+        labels: {severity: ticket}
+        annotations:
+          summary: "A period is {{ $value | humanizeDuration }} past its cut, and not sealed."
+          runbook: docs/runbooks.md#seallate
+
+      - alert: DiskFilling
+        expr: |
+          clickledger_disk_free_bytes < 2 * clickledger_disk_reserve_bytes
+            or predict_linear(clickledger_disk_free_bytes[6h], 12 * 3600) < clickledger_disk_reserve_bytes
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is near its reserve, or will be within 12 hours."
+          runbook: docs/runbooks.md#diskfilling
+
+      - alert: FileRepaired
+        expr: increase(clickledger_repaired_files_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} had a damaged file, and has repaired it."
+          runbook: docs/runbooks.md#filerepaired
+
+      - alert: FileDamaged
+        expr: clickledger_damaged_files > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged files that no replica in reach can repair."
+          runbook: docs/runbooks.md#filedamaged
+
+      - alert: ClockWrong
+        expr: clickledger_clock_agrees == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is more than 2 s from the others'."
+          runbook: docs/runbooks.md#clockwrong

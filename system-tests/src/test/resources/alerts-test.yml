@@ -1,0 +1,81 @@
+# For "promtool test rules". Each series has one value a minute.
+rule_files: [../../../../deploy/alerts.yml]
+tests:
+  - name: ordinary noise fires nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="clickledger"}', values: 1x30}
+      - {series: 'clickledger_shard_has_leader{shard="s", instance="a"}', values: 0x30}
+      - {series: 'clickledger_shard_has_leader{shard="s", instance="b"}', values: 1x30}
+      - {series: 'clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code="200"}', values: 0+1000x30}
+      - {series: 'clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code="429"}', values: 0+10x30}
+      - {series: 'clickledger_http_request_duration_seconds_bucket{method="POST", route="/v1/clicks", le="0.25"}', values: 0+999x30}
+      - {series: 'clickledger_http_request_duration_seconds_bucket{method="POST", route="/v1/clicks", le="0.5"}', values: 0+1000x30}
+      - {series: 'clickledger_http_request_duration_seconds_bucket{method="POST", route="/v1/clicks", le="+Inf"}', values: 0+1000x30}
+      - {series: 'clickledger_gateway_attempts_total{result="accepted"}', values: 0+1000x30}
+      - {series: 'clickledger_gateway_attempts_total{result="too_old"}', values: 0+1x30}
+      - {series: 'clickledger_shard_voters{shard="s"}', values: 3x30}
+      - {series: 'clickledger_shard_serving_voters{shard="s"}', values: 3x20 2x9}
+      - {series: 'clickledger_replica_term{shard="s"}', values: 1x20 2x9}
+      - {series: 'clickledger_replica_failures_total', values: 0x20 1x9}
+      - {series: 'clickledger_cluster_timestamp_seconds', values: 100+60x30}
+      - {series: 'clickledger_ledger_watermark_timestamp_seconds{shard="s"}', values: 30+60x30}
+      - {series: 'clickledger_shard_outbox_bytes{shard="s"}', values: 1000x30}
+      - {series: 'clickledger_shard_unarchived_segments{shard="s"}', values: 2x30}
+      - {series: 'clickledger_seal_delay_seconds', values: 0+30x30}
+      - {series: 'clickledger_disk_reserve_bytes', values: 1000x30}
+      - {series: 'clickledger_disk_free_bytes', values: 90000-10x30}
+      - {series: 'clickledger_repaired_files_total', values: 1x30}
+      - {series: 'clickledger_damaged_files', values: 0x30}
+      - {series: 'clickledger_clock_agrees', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []
+  - name: each fault fires its alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="clickledger"}', values: 0x30}
+      - {series: 'clickledger_shard_has_leader{shard="s", instance="a"}', values: 0x30}
+      - {series: 'clickledger_shard_has_leader{shard="s", instance="b"}', values: 0x30}
+      - {series: 'clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code="200"}', values: 0+1000x30}
+      - {series: 'clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code="429"}', values: 0+100x30}
+      - {series: 'clickledger_http_request_duration_seconds_bucket{method="POST", route="/v1/clicks", le="0.25"}', values: 0+900x30}
+      - {series: 'clickledger_http_request_duration_seconds_bucket{method="POST", route="/v1/clicks", le="0.5"}', values: 0+1000x30}
+      - {series: 'clickledger_http_request_duration_seconds_bucket{method="POST", route="/v1/clicks", le="+Inf"}', values: 0+1000x30}
+      - {series: 'clickledger_gateway_attempts_total{result="accepted"}', values: 0+1000x30}
+      - {series: 'clickledger_gateway_attempts_total{result="too_old"}', values: 0+50x30}
+      - {series: 'clickledger_shard_voters{shard="s"}', values: 3x5 2x24}
+      - {series: 'clickledger_shard_serving_voters{shard="s"}', values: 2x30}
+      - {series: 'clickledger_replica_term{shard="s"}', values: 1+1x30}
+      - {series: 'clickledger_replica_failures_total', values: 0+1x30}
+      - {series: 'clickledger_cluster_timestamp_seconds', values: 100+60x30}
+      - {series: 'clickledger_ledger_watermark_timestamp_seconds{shard="s"}', values: 100x30}
+      - {series: 'clickledger_shard_outbox_bytes{shard="s"}', values: 2000000000x30}
+      - {series: 'clickledger_shard_unarchived_segments{shard="s"}', values: 9x30}
+      - {series: 'clickledger_seal_delay_seconds', values: 600+60x30}
+      - {series: 'clickledger_disk_reserve_bytes', values: 1000x30}
+      - {series: 'clickledger_disk_free_bytes', values: 90000-200x30}
+      - {series: 'clickledger_repaired_files_total', values: 0x20 1x9}
+      - {series: 'clickledger_damaged_files', values: 1x30}
+      - {series: 'clickledger_clock_agrees', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="ShardHasNoLeader"}', value: 1}
+          - {labels: '{alertname="WritesRefused"}', value: 1}
+          - {labels: '{alertname="ConfirmationsSlow"}', value: 1}
+          - {labels: '{alertname="ClicksRejected"}', value: 1}
+          - {labels: '{alertname="NodeDown"}', value: 1}
+          - {labels: '{alertname="ShardLacksReplicas"}', value: 1}
+          - {labels: '{alertname="ElectionsFrequent"}', value: 1}
+          - {labels: '{alertname="ReplicaFailing"}', value: 1}
+          - {labels: '{alertname="WatermarkLagging"}', value: 1}
+          - {labels: '{alertname="OutboxFilling"}', value: 1}
+          - {labels: '{alertname="ArchiveBehind"}', value: 1}
+          - {labels: '{alertname="SealLate"}', value: 1}
+          - {labels: '{alertname="DiskFilling"}', value: 1}
+          - {labels: '{alertname="FileRepaired"}', value: 1}
+          - {labels: '{alertname="FileDamaged"}', value: 1}
+          - {labels: '{alertname="ClockWrong"}', value: 1}
