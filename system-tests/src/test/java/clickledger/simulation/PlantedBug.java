@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** Mistakes that such a system might have, put around the real replicas. The simulation must notice each. */
-enum PlantedBug {
+public enum PlantedBug {
     /** A deposed leader confirms what it was about to store. */
     UNKNOWN_TAKEN_FOR_STORED,
 
@@ -56,7 +56,7 @@ enum PlantedBug {
     /** Invoice numbers start one too high. */
     INVOICE_NUMBERS_SKIP;
 
-    Replica.Factory in(Replica.Factory real) {
+    public Replica.Factory in(Replica.Factory real) {
         return switch (this) {
             case UNKNOWN_TAKEN_FOR_STORED ->
                 onRequests(

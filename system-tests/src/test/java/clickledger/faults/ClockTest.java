@@ -1,0 +1,82 @@
+package clickledger.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.WallTime;
+import clickledger.faults.history.Aftermath.Statement;
+import clickledger.faults.rig.Scenario;
+import clickledger.faults.rig.Trial;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Tag("faults")
+@Execution(ExecutionMode.CONCURRENT)
+class ClockTest {
+    private static final long PAST_THE_HORIZON_MS = Duration.ofHours(25).toMillis();
+
+    /** If a wrong clock stamped anything, it would expire every id, reject good clicks and cut a period early. */
+    @Test
+    void oneWrongClockStampsNothing() throws Exception {
+        new Scenario("clock-jumps", 501).onTheRealClock().check(trial -> {
+            int node = 0;
+            for (long shiftMs : new long[] {PAST_THE_HORIZON_MS, -PAST_THE_HORIZON_MS, 5000, -5000}) {
+                node = node % 3 + 1;
+                trial.machines.shiftClocks(shiftMs, node);
+                Patience.hold(3000);
+                trial.expectService(trial.machines.allBut(node));
+                trial.machines.shiftClocks(0, node);
+                trial.recover();
+            }
+            trial.machines.kill(1);
+            trial.machines.shiftClocks(PAST_THE_HORIZON_MS, 1);
+            trial.machines.start(1);
+            trial.shards(1);
+            Patience.hold(5000);
+            trial.expectService(2, 3);
+            trial.machines.shiftClocks(0, 1);
+        });
+    }
+
+    @Test
+    void noTwoClocksAgreeAndThenAllStepBack() throws Exception {
+        new Scenario("clocks-apart", 502).onTheRealClock().check(trial -> {
+            trial.machines.shiftClocks(PAST_THE_HORIZON_MS, 1);
+            trial.machines.shiftClocks(-PAST_THE_HORIZON_MS, 2);
+            trial.clients.awaitRefusals(1, 2, 3);
+            trial.machines.shiftClocks(0, 1, 2);
+            trial.recover();
+
+            ((WallTime) trial.time).shift(-10_000);
+            Patience.hold(3000);
+            trial.recover();
+        });
+    }
+
+    @Test
+    void newYorksLongDayIsBilledAsOnePeriod() throws Exception {
+        Trial.Result result = new Scenario("daylight-saving", 503)
+                .set("billing.zone", "America/New_York")
+                .startingAt("2027-11-07T03:58:00Z")
+                .check(trial -> {
+                    // Midnight, both times 01:30, and 23:00 and midnight at the day's end, by which UTC-4 has become
+                    // UTC-5.
+                    for (String time : new String[] {"07T04:00", "07T05:30", "07T06:30", "08T04:00", "08T05:00"}) {
+                        long timeMs = Instant.parse("2027-11-" + time + ":00Z").toEpochMilli();
+                        trial.time.moveTo(timeMs - 3000);
+                        Patience.until("the clock passes " + time, () -> trial.time.earliestMs() > timeMs);
+                        trial.expectService(1, 2, 3);
+                    }
+                });
+
+        assertThat(result.aftermath().statements())
+                .filteredOn(statement -> statement.invoiced().clicks() > 0)
+                .extracting(Statement::period)
+                .containsExactly(LocalDate.of(2027, 11, 6), LocalDate.of(2027, 11, 7), LocalDate.of(2027, 11, 8));
+    }
+}

@@ -1,0 +1,100 @@
+package clickledger.faults;
+
+import clickledger.faults.clients.Patience;
+import clickledger.faults.rig.Disks;
+import clickledger.faults.rig.Scenario;
+import clickledger.faults.rig.Trial;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A node that returns with an empty or an old disk must neither vote nor answer until it has caught up. */
+@Tag("faults")
+@Execution(ExecutionMode.CONCURRENT)
+class LostDiskTest {
+    private static final int A = 1;
+    private static final int B = 2;
+    private static final int C = 3;
+
+    @Test
+    void everyDiskIsEmptiedOrPutBackInTurn() throws Exception {
+        new Scenario("emptied-and-old", 301).check(trial -> {
+            for (int node : trial.machines.all()) {
+                Path old = copy(trial, node, trial.machines.node(node).dataDir());
+                trial.machines.kill(node);
+                Disks.mirror(old, trial.machines.node(node).dataDir());
+                trial.recover(node);
+
+                trial.machines.destroy(node);
+                trial.recover(node);
+            }
+        });
+    }
+
+    @Test
+    void anEmptiedNodeMakesNoMajorityWithOneThatLags() throws Exception {
+        new Scenario("hard-case-emptied", 302).check(trial -> {
+            confirmWithoutC(trial);
+            trial.machines.destroy(B);
+            expectNoMajorityOfBAndC(trial);
+        });
+    }
+
+    /** The copy is newer than all that C knows, so only the mark beside B's configuration gives it away. */
+    @Test
+    void anOldDiskMakesNoMajorityWithANodeThatLags() throws Exception {
+        new Scenario("hard-case-old", 303).check(trial -> {
+            confirmWithoutC(trial);
+            Path old = copy(trial, B, trial.machines.node(B).dataDir());
+            trial.expectService(A, B);
+            trial.machines.kill(B);
+            Disks.mirror(old, trial.machines.node(B).dataDir());
+            expectNoMajorityOfBAndC(trial);
+        });
+    }
+
+    /** The configuration is put back too, so only C's copy of the mark gives it away. */
+    @Test
+    void anOldImageOfAWholeMachineMakesNoMajorityWithANodeThatLags() throws Exception {
+        new Scenario("hard-case-image", 304).check(trial -> {
+            Path machine = trial.machines.node(B).directory();
+            Path old = copy(trial, B, machine);
+            trial.recover();
+            Patience.hold(3000);
+            confirmWithoutC(trial);
+            trial.machines.kill(B);
+            Disks.mirror(old.resolve("data"), machine.resolve("data"));
+            Disks.mirror(old.resolve("config"), machine.resolve("config"));
+            expectNoMajorityOfBAndC(trial);
+        });
+    }
+
+    private static void confirmWithoutC(Trial trial) {
+        trial.machines.kill(C);
+        trial.expectService(A, B);
+    }
+
+    private static void expectNoMajorityOfBAndC(Trial trial) throws IOException {
+        trial.machines.isolate(A);
+        trial.machines.start(B, C);
+        // Both must be up and answering, or their silence would prove nothing.
+        trial.shards(B);
+        trial.shards(C);
+        trial.expectOutage(A, B, C);
+        trial.expectOutage(A, B, C);
+    }
+
+    /** Copies a folder while its node is down, and lets the node serve again. */
+    private static Path copy(Trial trial, int node, Path folder) throws IOException {
+        Path copy = trial.scratch("old-" + node);
+        trial.machines.kill(node);
+        Disks.mirror(folder, copy);
+        trial.machines.start(node);
+        trial.machines.awaitReady(node);
+        trial.expectService(node);
+        return copy;
+    }
+}

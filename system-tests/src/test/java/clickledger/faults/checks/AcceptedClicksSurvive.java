@@ -1,0 +1,90 @@
+package clickledger.faults.checks;
+
+import clickledger.faults.checks.Evidence.Delivery;
+import clickledger.faults.checks.Recount.Change;
+import clickledger.faults.history.Aftermath.ShardExtent;
+import clickledger.faults.history.Entry;
+import clickledger.faults.history.Event.CountsRead;
+import clickledger.faults.history.Event.Shown;
+import clickledger.faults.history.Event.Write;
+import clickledger.faults.history.Item.Click;
+import clickledger.faults.history.Outcome;
+import clickledger.faults.history.Row;
+import clickledger.faults.history.Window;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Promise 1: an accepted click survives any minority of nodes crashing, and a retry never counts twice. */
+record AcceptedClicksSurvive(Evidence evidence, Findings findings) {
+    void check() {
+        evidence.deliveries().forEach(this::checkAnswer);
+        checkArchive();
+        checkFinalDashboards();
+        // An adjustment makes the bill right, but proves that the dashboard was wrong.
+        for (Entry entry : evidence.finalEntries()) {
+            findings.require(Rule.NO_ADJUSTMENT_IS_NEEDED, !entry.reason().equals("recount"), entry);
+        }
+    }
+
+    private void checkAnswer(Delivery delivery) {
+        boolean confirmed = delivery.outcome() == Outcome.CONFIRMED;
+        List<Row> rows = evidence.rowsOf(delivery);
+        if (confirmed) {
+            findings.require(Rule.CONFIRMED_IS_ARCHIVED, !rows.isEmpty(), delivery);
+        }
+        if (rows.isEmpty() || delivery.outcome().needsRetry()) {
+            return;
+        }
+        Write write = delivery.write();
+        findings.require(
+                Rule.STAMP_IS_TRUE,
+                rows.stream().anyMatch(row -> row.stampMs() >= write.earliestMs() && row.stampMs() <= write.latestMs()),
+                delivery,
+                rows);
+        findings.require(
+                Rule.ANSWER_FITS_STAMP,
+                delivery.item() instanceof Click click
+                        ? rows.stream().anyMatch(row -> Recount.isValid(click, row.stampMs()) == confirmed)
+                        : confirmed,
+                delivery,
+                rows);
+    }
+
+    private void checkArchive() {
+        for (ShardExtent extent : evidence.aftermath.extents()) {
+            long cut = extent.cutPosition();
+            findings.require(
+                    Rule.ARCHIVE_IS_WHOLE,
+                    extent.rows() == cut && extent.distinctPositions() == cut && extent.endPosition() == cut,
+                    extent);
+        }
+        List<Row> rows = evidence.aftermath.rows();
+        for (int index = 1; index < rows.size(); index++) {
+            Row before = rows.get(index - 1);
+            Row row = rows.get(index);
+            findings.require(
+                    Rule.STAMP_IS_TRUE,
+                    before.shard() != row.shard() || before.stampMs() <= row.stampMs(),
+                    before,
+                    row);
+        }
+    }
+
+    private void checkFinalDashboards() {
+        Map<Long, List<Change>> byAdvertiser = evidence.changes()
+                .collect(Collectors.groupingBy(change -> change.window().advertiser()));
+        for (CountsRead read : evidence.settled(CountsRead.class)) {
+            boolean allAds = read.ad() == Window.ALL_ADS;
+            Evidence.requireEqual(
+                    findings,
+                    Rule.EACH_CLICK_COUNTS_ONCE,
+                    Evidence.sum(read.windows().stream(), Shown::window, Shown::figures),
+                    Evidence.sum(
+                            byAdvertiser.getOrDefault(read.advertiser(), List.of()).stream()
+                                    .filter(change -> allAds || change.window().ad() == read.ad()),
+                            change -> allAds ? change.window().overAllAds() : change.window(),
+                            Change::delta));
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package clickledger.faults.checks;
+
+import clickledger.faults.checks.Evidence.Delivery;
+import clickledger.faults.history.Event.Call;
+import clickledger.faults.history.Event.CountsRead;
+import clickledger.faults.history.Event.LedgerRead;
+import clickledger.faults.history.Event.Malformed;
+import clickledger.faults.history.Event.Outage;
+import clickledger.faults.history.Event.PeriodRead;
+import clickledger.faults.history.Event.Stall;
+import clickledger.faults.history.Event.Write;
+import clickledger.faults.history.Item;
+import clickledger.faults.history.Outcome;
+import clickledger.faults.history.Row;
+import java.util.List;
+
+/**
+ * Promise 5: overloaded or partitioned, the cluster refuses clicks and delays sealing. That it then drops no accepted
+ * click and seals no wrong total is checked by the first two promises, on the same history.
+ */
+record RefusalsAreHonest(Evidence evidence, Findings findings) {
+    void check() {
+        for (Row row : evidence.aftermath.rows()) {
+            Delivery delivery = evidence.deliveryOf(row);
+            findings.require(
+                    Rule.ONLY_SENT_IS_STORED,
+                    delivery != null && delivery.item().equals(row.item()),
+                    row,
+                    delivery);
+            findings.require(
+                    Rule.REFUSED_IS_NOT_STORED,
+                    delivery == null || !delivery.outcome().refused(),
+                    row,
+                    delivery);
+        }
+        evidence.all(Outage.class).forEach(this::checkOutage);
+        evidence.all(Stall.class).forEach(this::checkStall);
+        evidence.all(Malformed.class)
+                .forEach(answer -> findings.require(Rule.ANSWERS_ARE_AS_DOCUMENTED, false, answer));
+    }
+
+    private void checkOutage(Outage outage) {
+        List<Call> calls = evidence.all(Call.class).stream()
+                .filter(call -> outage.covers(call.span()))
+                .toList();
+        for (Call call : calls) {
+            boolean served = switch (call) {
+                case Write write ->
+                    write.outcomes().contains(Outcome.CONFIRMED)
+                            && (outage.readsToo() || write.items().getFirst() instanceof Item.Click);
+                case CountsRead _, LedgerRead _ -> outage.readsToo();
+                default -> false;
+            };
+            findings.require(
+                    Rule.OUTAGE_SERVES_NOTHING, !served, outage, call.getClass().getSimpleName(), call.span());
+        }
+    }
+
+    private void checkStall(Stall stall) {
+        for (PeriodRead read : evidence.all(PeriodRead.class)) {
+            if (read.period().equals(stall.period()) && read.span().endedNs() < stall.toNs()) {
+                findings.require(Rule.STALL_DELAYS_THE_SEAL, read.seal() == null, stall, read);
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package clickledger.faults.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
+
+/** All that the clients sent and got back, in the order in which it ended. */
+public record History(Billing billing, List<Event> events) {
+    public <T extends Event> List<T> all(Class<T> kind) {
+        return events.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    public String summary() {
+        Map<Outcome, Long> outcomes = all(Event.Write.class).stream()
+                .flatMap(write -> write.outcomes().stream())
+                .collect(Collectors.groupingBy(outcome -> outcome, TreeMap::new, Collectors.counting()));
+        long reads = all(Event.Call.class).size() - all(Event.Write.class).size();
+        return "items " + outcomes + ", " + reads + " answered reads";
+    }
+
+    /** Writes one event a line, gzipped. */
+    public void save(Path file) throws IOException {
+        try (Writer out = new OutputStreamWriter(new GZIPOutputStream(Files.newOutputStream(file)), UTF_8)) {
+            out.write(billing + "\n");
+            for (Event event : events) {
+                out.write(event + "\n");
+            }
+        }
+    }
+}

@@ -1,0 +1,213 @@
+package clickledger.faults.rig;
+
+import clickledger.cli.local.Launch;
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
+import clickledger.faults.clients.Patience;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A local cluster's processes, disks, clocks and network, and all that can be done to them. Each act is noted. */
+public final class Machines implements AutoCloseable {
+    private static final int PORT_SLOTS = 135;
+    private static final AtomicInteger NEXT_SLOT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_SLOTS));
+
+    private final Network network = new Network();
+    private final Map<Integer, SmallDisk> smallDisks = new HashMap<>();
+    private final Consumer<String> note;
+    private final LocalCluster cluster;
+    private final List<String> jvmOptions;
+
+    Machines(Scenario scenario, Path folder, Consumer<String> note) throws IOException {
+        this.note = note;
+        int port = freePorts();
+        cluster = LocalCluster.create(
+                folder,
+                scenario.nodes,
+                port,
+                scenario.manualClock,
+                scenario.settings,
+                node -> network.proxy(node, LocalCluster.peerPort(port, node)));
+        // These processes live for seconds, in which the optimising compiler would only take cores from them.
+        jvmOptions = List.of(
+                "-XX:TieredStopAtLevel=1",
+                "-XX:ActiveProcessorCount=2",
+                "-D" + TestNode.PLANT_BUGS + "=" + scenario.plantsBugs);
+        for (int node : scenario.diskMib == 0 ? new int[0] : all()) {
+            Path mount = Files.createDirectories(node(node).directory().resolve("small"));
+            smallDisks.put(node, new SmallDisk(mount, scenario.diskMib));
+            set(node, "data.dir", mount.resolve("data").toString());
+        }
+    }
+
+    public int[] all() {
+        return cluster.nodes().stream().mapToInt(LocalNode::id).toArray();
+    }
+
+    public int[] allBut(int... nodes) {
+        return Arrays.stream(all())
+                .filter(node -> Arrays.stream(nodes).noneMatch(left -> left == node))
+                .toArray();
+    }
+
+    public LocalNode node(int node) {
+        return cluster.node(node);
+    }
+
+    public SmallDisk smallDisk(int node) {
+        return smallDisks.get(node);
+    }
+
+    String token() throws IOException {
+        return cluster.token();
+    }
+
+    /** Starts those that are down. */
+    public void start(int... nodes) throws IOException {
+        note("start", nodes);
+        for (int node : nodes) {
+            List<String> prefix = smallDisks.containsKey(node) ? smallDisk(node).prefix() : List.of();
+            node(node).start(new Launch(prefix, jvmOptions, TestNode.class.getName()));
+        }
+    }
+
+    /** A node that ends by itself fails the wait. */
+    public void awaitReady(int... nodes) {
+        for (int node : nodes) {
+            Patience.until("node " + node + " is ready", () -> {
+                if (node(node).process().isEmpty()) {
+                    throw new AssertionError("node " + node + " has exited");
+                }
+                return LocalCluster.isReady(node(node));
+            });
+        }
+        note("ready", nodes);
+    }
+
+    /** SIGKILL, to all at the same moment. */
+    public void kill(int... nodes) {
+        note("kill", nodes);
+        List<ProcessHandle> processes = Arrays.stream(nodes)
+                .boxed()
+                .flatMap(node -> node(node).process().stream())
+                .toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> Patience.until("a killed node is gone", () -> !process.isAlive()));
+    }
+
+    /** Kills the nodes and empties their disks. */
+    public void destroy(int... nodes) throws IOException {
+        kill(nodes);
+        note("empty", nodes);
+        for (int node : nodes) {
+            Disks.empty(node(node).dataDir());
+        }
+    }
+
+    public void pause(int node) throws IOException {
+        signal("STOP", node);
+    }
+
+    public void resume(int node) throws IOException {
+        signal("CONT", node);
+    }
+
+    /** Nothing that {@code from} sends reaches {@code to}. */
+    public void cut(int[] from, int[] to) {
+        note("cut " + Arrays.toString(from) + " to", to);
+        Arrays.stream(from).forEach(sender -> Arrays.stream(to).forEach(receiver -> network.cut(sender, receiver)));
+    }
+
+    /** Cuts these nodes off from the rest, both ways. Clients still reach them. */
+    public void isolate(int... nodes) {
+        cut(nodes, allBut(nodes));
+        cut(allBut(nodes), nodes);
+    }
+
+    public void heal() {
+        note("heal");
+        network.heal();
+    }
+
+    /** Sets the nodes' wall clocks to this machine's plus a shift. */
+    public void shiftClocks(long shiftMs, int... nodes) {
+        note("clock " + shiftMs + " ms on", nodes);
+        try {
+            for (int node : nodes) {
+                Path file = node(node).directory().resolve(TestNode.SHIFT_FILE);
+                Path draft = Files.writeString(file.resolveSibling("draft"), Long.toString(shiftMs));
+                Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Holds from the node's next start. */
+    public void set(int node, String setting, String value) throws IOException {
+        note("set " + setting + "=" + value + " on", node);
+        Path file = node(node).configDir().resolve("node.properties");
+        Files.writeString(file, setting + "=" + value + "\n", StandardOpenOption.APPEND);
+    }
+
+    @Override
+    public void close() throws IOException {
+        kill(all());
+        network.close();
+        smallDisks.values().forEach(SmallDisk::close);
+    }
+
+    private void signal(String signal, int node) throws IOException {
+        note(signal, node);
+        long pid = node(node).process().orElseThrow().pid();
+        if (new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
+                        .start()
+                        .onExit()
+                        .join()
+                        .exitValue()
+                != 0) {
+            throw new IOException("could not signal node " + node);
+        }
+    }
+
+    private void note(String act, int... nodes) {
+        note.accept(nodes.length == 0 ? act : act + " " + Arrays.toString(nodes));
+    }
+
+    /** Ports for up to ten nodes, from 30,000. Slots go in turn, since a killed node's ports look free. */
+    private static int freePorts() throws IOException {
+        for (int tries = 0; tries < PORT_SLOTS; tries++) {
+            int slot = NEXT_SLOT.getAndIncrement() % PORT_SLOTS;
+            int port = 30_000 + slot / 5 * 100 + slot % 5 * 10;
+            if (IntStream.rangeClosed(1, 10)
+                    .allMatch(node ->
+                            isFree(LocalCluster.httpPort(port, node)) && isFree(LocalCluster.peerPort(port, node)))) {
+                return port;
+            }
+        }
+        throw new IOException("there are no free ports");
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package clickledger.faults.rig;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The cluster that a trial starts with. Segments and logs are small, so that rolling, trimming and copying all happen. */
+public final class Scenario {
+    /** What is done to the cluster while the clients run. */
+    public interface Script {
+        void run(Trial trial) throws Exception;
+    }
+
+    final String name;
+    final long seed;
+    final Map<String, String> settings = new HashMap<>(Map.of(
+            "segment.rows", "2000",
+            "log.keep", "1m",
+            "memory.heap", "512m",
+            "memory.ids", "32m",
+            "recount.threads", "1",
+            "recount.memory", "256m",
+            "disk.reserve", "64m"));
+    int nodes = 3;
+    Instant manualClock = Instant.parse("2027-01-05T23:57:00Z");
+    int diskMib;
+    boolean plantsBugs;
+
+    public Scenario(String name, long seed) {
+        this.name = name;
+        this.seed = seed;
+    }
+
+    public Scenario nodes(int count) {
+        nodes = count;
+        return this;
+    }
+
+    public Scenario set(String setting, String value) {
+        settings.put(setting, value);
+        return this;
+    }
+
+    public Scenario startingAt(String time) {
+        manualClock = Instant.parse(time);
+        return this;
+    }
+
+    public Scenario onTheRealClock() {
+        manualClock = null;
+        return this;
+    }
+
+    public Scenario onSmallDisks(int sizeMib) {
+        diskMib = sizeMib;
+        return this;
+    }
+
+    public Scenario withPlantedBugs() {
+        plantsBugs = true;
+        return this;
+    }
+
+    /** Fails unless the cluster recovers from the script and its history keeps every promise. */
+    public Trial.Result check(Script script) throws Exception {
+        return Trial.run(this, script, true);
+    }
+
+    /** The same, but leaves judging the history to the caller. */
+    public Trial.Result observe(Script script) throws Exception {
+        return Trial.run(this, script, false);
+    }
+}

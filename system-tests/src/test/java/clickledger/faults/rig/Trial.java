@@ -1,0 +1,186 @@
+package clickledger.faults.rig;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.faults.checks.Findings;
+import clickledger.faults.clients.ClusterTime;
+import clickledger.faults.clients.Endpoint;
+import clickledger.faults.clients.ManualTime;
+import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.Recorder;
+import clickledger.faults.clients.WallTime;
+import clickledger.faults.history.Aftermath;
+import clickledger.faults.history.Billing;
+import clickledger.faults.history.Event;
+import clickledger.faults.history.History;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** One run of a scenario: real processes, recording clients, a script of faults, recovery, a last seal and the checks. */
+public final class Trial {
+    /** Longer than a write may take, so that requests both begin and end within an outage. */
+    private static final long OUTAGE_MS = 7000;
+
+    private static final Duration GRACE = Duration.ofMinutes(6 * 60 + 15);
+
+    public record Result(History history, Aftermath aftermath) {
+        public Findings findings() {
+            return Findings.of(history, aftermath);
+        }
+    }
+
+    public final Random random;
+    public final Billing billing;
+    public final ClusterTime time;
+    public final Recorder clients;
+    public final Machines machines;
+
+    private final Path folder;
+    private final List<String> notes = new ArrayList<>();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    private Trial(Scenario scenario, Path folder) throws IOException {
+        this.folder = folder;
+        random = new Random(scenario.seed);
+        billing = new Billing(ZoneId.of(scenario.settings.getOrDefault("billing.zone", "UTC")), GRACE.toMillis());
+        time = scenario.manualClock == null ? new WallTime(this::shiftAllClocks) : new ManualTime(scenario.manualClock);
+        clients = new Recorder(scenario.seed, billing, time);
+        machines = new Machines(scenario, folder, this::note);
+    }
+
+    static Result run(Scenario scenario, Scenario.Script script, boolean judge) throws Exception {
+        Path folder = Files.createDirectories(Path.of("target", "faults", scenario.name))
+                .toRealPath();
+        Disks.empty(folder);
+        Trial trial = new Trial(scenario, folder);
+        Result result;
+        try (Machines _ = trial.machines;
+                Recorder _ = trial.clients) {
+            result = trial.play(script);
+            if (judge) {
+                Findings findings = result.findings();
+                assertThat(findings.broken())
+                        .withFailMessage(findings::toString)
+                        .isEmpty();
+            }
+        } catch (Exception | AssertionError e) {
+            trial.clients.history().save(folder.resolve("history.txt.gz"));
+            throw new AssertionError(
+                    "%s, seed %d: %s%nThe history, the archive and the nodes' logs and disks are in %s. The faults were:%n%s"
+                            .formatted(scenario.name, scenario.seed, e, folder, String.join("\n", trial.notes)),
+                    e);
+        } finally {
+            trial.http.shutdownNow();
+        }
+        Disks.empty(folder);
+        System.out.println(scenario.name + ": " + result.history().summary());
+        return result;
+    }
+
+    public void note(String text) {
+        notes.add(Instant.now() + " " + text);
+        clients.add(new Event.Note(System.nanoTime(), notes.getLast()));
+    }
+
+    /** An empty place for a script's own files. */
+    public Path scratch(String name) {
+        return folder.resolve(name);
+    }
+
+    public Endpoint endpoint(int node) throws IOException {
+        return new Endpoint(node, machines.node(node).url(), machines.token(), http);
+    }
+
+    /** Waits until each of these nodes has confirmed new clicks, and lets traffic flow for a moment. */
+    public void expectService(int... nodes) {
+        clients.awaitConfirmations(nodes);
+        note("confirming " + Arrays.toString(nodes));
+        Patience.hold(500 + random.nextInt(1500));
+    }
+
+    /** Keeps things as they are for a while, in which these nodes must confirm no write and show no figure. */
+    public void expectOutage(int... nodes) {
+        expectRefusal(true, nodes);
+    }
+
+    /** The same for clicks alone. */
+    public void expectNoRoom(int... nodes) {
+        expectRefusal(false, nodes);
+    }
+
+    /** Heals the network, starts these nodes, and waits until all are ready, vote in all their shards, and serve. */
+    public void recover(int... down) throws IOException {
+        machines.heal();
+        machines.start(down);
+        machines.awaitReady(machines.all());
+        Patience.until("every shard has all its replicas", this::isWhole);
+        expectService(machines.all());
+    }
+
+    /** Moves the cluster's time to the next cut, and gives the period that it closes. */
+    public LocalDate cut() {
+        LocalDate period = billing.period(time.latestMs() - billing.graceMs());
+        note("cut of " + period);
+        time.moveTo(billing.cutMs(period));
+        return period;
+    }
+
+    /** The shards as a node's status lists them. */
+    public List<JsonNode> shards(int node) {
+        return Patience.answer("a status", () -> endpoint(node).get("/v1/status"))
+                .required("shards")
+                .valueStream()
+                .toList();
+    }
+
+    private Result play(Scenario.Script script) throws Exception {
+        machines.start(machines.all());
+        machines.awaitReady(machines.all());
+        for (int node : machines.all()) {
+            clients.attach(endpoint(node));
+        }
+        expectService(machines.all());
+        script.run(this);
+        recover();
+        Aftermath aftermath = clients.settle(folder.resolve("archive"));
+        return new Result(clients.history(), aftermath);
+    }
+
+    private boolean isWhole() {
+        int[] nodes = machines.all();
+        int replicas = shards(nodes[0]).stream()
+                .mapToInt(shard -> shard.required("voters").size())
+                .max()
+                .orElseThrow();
+        return Arrays.stream(nodes)
+                .allMatch(node -> shards(node).stream()
+                        .allMatch(shard -> shard.required("voters").size() == replicas
+                                && shard.required("serving").size() == replicas));
+    }
+
+    private void expectRefusal(boolean readsToo, int... nodes) {
+        Set<Integer> refusing = Arrays.stream(nodes).boxed().collect(Collectors.toSet());
+        long fromNs = System.nanoTime();
+        Patience.hold(OUTAGE_MS);
+        clients.awaitAnswers(fromNs, nodes);
+        clients.add(new Event.Outage(fromNs, System.nanoTime(), refusing, readsToo));
+    }
+
+    private void shiftAllClocks(long shiftMs) {
+        machines.shiftClocks(shiftMs, machines.all());
+    }
+}
