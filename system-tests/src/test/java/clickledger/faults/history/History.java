@@ -23,7 +23,7 @@ public record History(Billing billing, List<Event> events) {
         Map<Outcome, Long> outcomes = all(Event.Write.class).stream()
                 .flatMap(write -> write.outcomes().stream())
                 .collect(Collectors.groupingBy(outcome -> outcome, TreeMap::new, Collectors.counting()));
-        long reads = all(Event.Call.class).size() - all(Event.Write.class).size();
+        int reads = all(Event.Call.class).size() - all(Event.Write.class).size();
         return "items " + outcomes + ", " + reads + " answered reads";
     }
 
