@@ -81,8 +81,8 @@ class SealUnderFaultsTest {
             trial.machines.isolate(stalled);
             LocalDate period = trial.cut();
             awaitClosing(trial, control.getFirst(), period);
-            trial.expectOutage(stalled);
-            trial.expectOutage(stalled);
+            // This is no outage: the two are a majority of some shards, and may go on serving those.
+            Patience.hold(14_000);
             trial.clients.add(new Event.Stall(System.nanoTime(), period));
             trial.recover();
             trial.clients.awaitSealed(period);

@@ -39,7 +39,7 @@ final class Watcher {
     /** Half of the reads are of the first advertiser, so that they follow each other closely on different nodes. */
     void readAny(Endpoint endpoint, Random random) {
         long advertiser = Workload.ADVERTISERS.get(random.nextBoolean() ? 0 : random.nextInt(8));
-        long ad = 1 + random.nextInt(Workload.ADS_EACH);
+        long ad = 1L + random.nextInt(Workload.ADS_EACH);
         long beganNs = System.nanoTime();
         try {
             switch (random.nextInt(12)) {
