@@ -3,7 +3,6 @@ package clickledger.faults.checks;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
-import clickledger.faults.checks.Evidence.Delivery;
 import clickledger.faults.checks.Recount.Change;
 import clickledger.faults.history.Entry;
 import clickledger.faults.history.Event.CountsRead;
@@ -164,9 +163,10 @@ record DashboardsMoveForward(Evidence evidence, Findings findings) {
 
     private long[] sentNs(List<Change> changes) {
         return changes.stream()
-                .mapToLong(change -> evidence.deliveryOf(change.cause()) instanceof Delivery delivery
-                        ? delivery.write().span().beganNs()
-                        : Long.MAX_VALUE)
+                .map(change -> evidence.deliveryOf(change.cause()))
+                .mapToLong(delivery -> delivery == null
+                        ? Long.MAX_VALUE
+                        : delivery.write().span().beganNs())
                 .sorted()
                 .toArray();
     }
