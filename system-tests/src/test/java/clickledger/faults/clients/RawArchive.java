@@ -24,7 +24,8 @@ final class RawArchive implements AutoCloseable {
      * The load generator's rows are too many for the checks' own recount. Its runs are shorter than the horizon, so an
      * id's first valid attempt is its click, and a void holds unless its key was also retracted.
      */
-    private static final String BILLABLE_TO_OTHERS = """
+    private static String billableSql(int shard, long endMs, long cutMs) {
+        return """
             WITH clicks AS (
                 SELECT click_id, arg_min(event_time_ms, position) AS event_ms, arg_min(cost_micros, position) AS cost
                 FROM attempts
@@ -36,7 +37,8 @@ final class RawArchive implements AutoCloseable {
                 GROUP BY click_id, verdict_id HAVING bool_and(action = 'void'))
             SELECT count(*) - count(voids.click_id), count(voids.click_id),
                    coalesce(sum(cost) FILTER (voids.click_id IS NULL), 0)::BIGINT
-            FROM clicks LEFT JOIN voids ON clicks.click_id = voids.click_id WHERE event_ms < %3$d""";
+            FROM clicks LEFT JOIN voids ON clicks.click_id = voids.click_id WHERE event_ms < %3$d""".formatted(RECORDED, shard, endMs, cutMs);
+    }
 
     private interface RowReader<T> {
         T read(ResultSet row) throws SQLException;
@@ -96,7 +98,7 @@ final class RawArchive implements AutoCloseable {
         long cutMs = billing.cutMs(period);
         Figures sum = Figures.ZERO;
         for (int shard : query("SELECT DISTINCT shard FROM attempts", row -> row.getInt(1))) {
-            String sql = BILLABLE_TO_OTHERS.formatted(RECORDED, shard, cutMs - billing.graceMs(), cutMs);
+            String sql = billableSql(shard, cutMs - billing.graceMs(), cutMs);
             sum = sum.plus(query(sql, row -> new Figures(row.getLong(1), row.getLong(2), row.getLong(3)))
                     .getFirst());
         }
