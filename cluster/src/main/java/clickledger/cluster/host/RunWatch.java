@@ -85,7 +85,7 @@ final class RunWatch {
     }
 
     /** It has caught up once it has applied what a leader had committed within the last second or so. */
-    private void checkCaughtUp(boolean newTarget) {
+    private void checkCaughtUp(boolean newTarget) throws IOException {
         if (caughtUp) {
             return;
         }
@@ -100,6 +100,7 @@ final class RunWatch {
         if (run.isLeading() || (followsClosely && run.isOpen() && admitted)) {
             caughtUp = true;
             run.setCaughtUp();
+            run.folder.dropRetiredLog();
         }
     }
 

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final long REST_MS = 10_000;
+    private static final int PASSES_PER_LOG_CHECK = 6;
     private static final long STEP_MS = 200;
 
     private final NodeServices services;
@@ -30,6 +31,7 @@ final class Scrubber {
     private final Pacer pacer;
     private final ArrayDeque<Check> pass = new ArrayDeque<>();
     private final Set<FileRef> stoppedFor = new HashSet<>();
+    private long passes;
     private long nextPassMs = NodeServices.elapsedMs();
 
     private interface Check {
@@ -50,7 +52,8 @@ final class Scrubber {
             }
         }
         if (pass.isEmpty() && NodeServices.elapsedMs() >= nextPassMs) {
-            runs().forEach(this::plan);
+            boolean withLogs = passes++ % PASSES_PER_LOG_CHECK == 0;
+            runs().forEach(run -> plan(run, withLogs));
             pass.add(services.incidents()::scrubPassEnded);
         }
         long endMs = NodeServices.elapsedMs() + STEP_MS;
@@ -67,9 +70,11 @@ final class Scrubber {
                 .toList();
     }
 
-    private void plan(ReplicaRun run) {
+    private void plan(ReplicaRun run, boolean withLog) {
         IntConsumer pace = pacer.until(run.ending::isDone);
-        pass.add(() -> checkLogAndManifest(run, pace));
+        if (withLog) {
+            pass.add(() -> checkLogAndManifest(run, pace));
+        }
         files(run).forEach(file -> pass.add(() -> checkFile(run, file, pace)));
     }
 
@@ -89,7 +94,7 @@ final class Scrubber {
         if (run.folder.restoreManifest()) {
             LOG.warn("{}: its checkpoint was damaged on disk, and has been written again", run.shard);
         }
-        if (!run.folder.log().isSound(pace)) {
+        if (!run.folder.log().isSound(run.member.commitIndex(), pace)) {
             run.failed(new IOException("a log segment is damaged"));
         }
     }

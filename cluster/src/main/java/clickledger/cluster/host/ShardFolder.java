@@ -50,12 +50,28 @@ final class ShardFolder {
         return Durable.read(root.resolve("identity"), FORMAT, PeerId.class);
     }
 
-    /** Forgets the log and the vote. The checkpoint stays, because it holds only committed entries. */
+    /**
+     * Starts an empty log. The checkpoint stays, because it holds only committed entries. The old log is set aside until
+     * the replica serves again, since it may turn out to be the last copy of some.
+     */
     void assume(PeerId identity) throws IOException {
         Durable.createDirectories(root);
         remove("identity");
-        log().erase();
+        if (hasLog()) {
+            if (Files.exists(retiredLog())) {
+                FileUtils.deleteFully(root.resolve("log"));
+            } else {
+                Files.move(root.resolve("log"), retiredLog());
+            }
+            Durable.syncDirectory(root);
+        }
         Durable.write(root.resolve("identity"), FORMAT, identity);
+    }
+
+    void dropRetiredLog() throws IOException {
+        if (Files.exists(retiredLog())) {
+            FileUtils.deleteFully(retiredLog());
+        }
     }
 
     /** The checkpoint last read or written, unless a copy is replacing its files. */
@@ -142,6 +158,10 @@ final class ShardFolder {
             dropManifest();
             FileUtils.deleteFully(root);
         }
+    }
+
+    private Path retiredLog() {
+        return root.resolve("log.retired");
     }
 
     private void remove(String name) throws IOException {

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's marks, kept beside its configuration, where they outlive the data disk. A mark is written after the
- * fsync that it describes and before the answer that relies on it. It is not itself synced first: the page cache
+ * fsync that it describes and before the answer that relies on it. An index is not itself synced first: the page cache
  * survives a crash of the process, and after a power cut an older mark is still true.
  */
 public final class MarkFile implements AutoCloseable {
@@ -118,10 +118,18 @@ public final class MarkFile implements AutoCloseable {
             }
         }
 
-        public synchronized void raise(long ballot, long index) {
+        /** Durable, because it is rare, and because the mark must be able to stand in for a lost vote file. */
+        public synchronized void raiseBallot(long ballot) {
             Mark known = Objects.requireNonNull(mark);
-            if (ballot > known.ballot() || index > known.index()) {
-                store(known.raisedTo(ballot, index));
+            if (ballot > known.ballot()) {
+                reset(known.raisedTo(ballot, -1));
+            }
+        }
+
+        public synchronized void raiseIndex(long index) {
+            Mark known = Objects.requireNonNull(mark);
+            if (index > known.index()) {
+                store(known.raisedTo(-1, index));
             }
         }
 

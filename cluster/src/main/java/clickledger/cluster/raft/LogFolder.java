@@ -7,19 +7,16 @@ import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.Reader;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Properties;
+import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +66,6 @@ public final class LogFolder {
     public Contents recover(@Nullable LogBase base, MarkFile.Slot mark) throws IOException {
         Durable.createDirectories(current);
         long baseIndex = base == null ? -1 : base.index();
-        long ballot = readBallot();
         List<Segment> segments = segments();
         List<Long> terms = new ArrayList<>();
         long firstIndex = verify(segments, baseIndex, terms);
@@ -88,24 +84,19 @@ public final class LogFolder {
             firstIndex = baseIndex + 1;
             lastIndex = baseIndex;
         }
-        restoreConfiguration(base, ballot);
+        long lastTerm = Math.max(terms.isEmpty() ? 0 : terms.getLast(), base == null ? 0 : base.term());
+        long ballot = recoverVote(lastTerm, mark);
+        restoreConfiguration(base);
         return new Contents(ballot, firstIndex, lastIndex);
     }
 
-    /** Forgets the vote and the log. */
-    public void erase() throws IOException {
-        if (Files.exists(root)) {
-            FileUtils.deleteFully(root);
-            Durable.syncDirectory(root.resolveSibling(""));
-        }
-    }
-
-    /** Whether every closed segment is still sound. One that is trimmed meanwhile counts as sound. */
-    public boolean isSound(IntConsumer pace) throws IOException {
+    /** Whether the log is still sound up to an entry that it has synced. A segment that goes meanwhile counts as sound. */
+    public boolean isSound(long syncedIndex, IntConsumer pace) throws IOException {
         for (Segment segment : segments()) {
-            pace.accept(segment.isOpen() ? 0 : (int) segment.path().toFile().length());
+            pace.accept((int) segment.path().toFile().length());
             try {
-                if (!segment.isOpen() && !isWhole(segment, scan(segment))) {
+                long lastIndex = segment.isOpen() ? syncedIndex : segment.lastIndex();
+                if (segment.firstIndex() + scan(segment).terms().size() <= lastIndex) {
                     return false;
                 }
             } catch (IOException e) {
@@ -213,42 +204,29 @@ public final class LogFolder {
         }
     }
 
-    private long readBallot() throws IOException {
-        Path file = current.resolve("raft-meta");
-        if (!Files.exists(file)) {
-            if (!segments().isEmpty()) {
-                throw damaged(file, "it is missing");
-            }
-            return 0;
+    /** Ballots are synced to the mark before they are sent, so the mark can stand in for an unreadable vote file. */
+    private long recoverVote(long lastTerm, MarkFile.Slot mark) throws IOException {
+        VoteFile vote = new VoteFile(current.resolve("raft-meta"));
+        OptionalLong stored = vote.read();
+        if (stored.isPresent()) {
+            // A copied checkpoint may be of a later term than any that this member has heard of.
+            return stored.getAsLong() / 2 >= lastTerm ? stored.getAsLong() : vote.abstain(lastTerm);
         }
-        Properties vote = new Properties();
-        try (Reader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
-            vote.load(reader);
-            String votedFor = vote.getProperty("votedFor");
-            if (votedFor == null || !votedFor.matches("(n\\d+-[0-9a-f]+)?")) {
-                throw damaged(file, "it names no vote");
-            }
-            return Mark.ballot(Long.parseLong(vote.getProperty("term", "")), !votedFor.isEmpty());
-        } catch (IllegalArgumentException _) {
-            throw damaged(file, "it names no term");
+        if (mark.get().isEmpty() && (vote.exists() || !segments().isEmpty())) {
+            throw damaged(vote.path(), "it is missing or unreadable");
         }
+        return vote.abstain(Math.max(lastTerm, mark.get().map(Mark::ballot).orElse(0L) / 2));
     }
 
     /** Ratis's own copy of the voters has no checksum, and it ignores one that it cannot read. */
-    private void restoreConfiguration(@Nullable LogBase base, long ballot) throws IOException {
+    private void restoreConfiguration(@Nullable LogBase base) throws IOException {
         Path configuration = current.resolve("raft-meta.conf");
         if (base == null) {
             Files.deleteIfExists(configuration);
+            sync();
         } else {
-            // No entry may be of a later term than the member's own, and Ratis formats a folder that has no vote file.
-            if (ballot / 2 < base.term()) {
-                String vote = "term=" + base.term() + "\nvotedFor=\n";
-                Durable.replace(current.resolve("raft-meta"), vote.getBytes(StandardCharsets.US_ASCII));
-            }
             Durable.replace(configuration, base.configuration());
         }
-        Files.deleteIfExists(current.resolve("raft-meta.draft"));
-        sync();
     }
 
     private void delete(List<Segment> segments) throws IOException {

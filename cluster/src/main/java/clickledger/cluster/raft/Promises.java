@@ -27,9 +27,9 @@ final class Promises {
         storage = opened;
     }
 
-    /** Whether a message of this term can be answered with no wait for the disk. */
-    boolean isKept(long term) {
-        return keptBallot >= 0 && keptBallot / 2 == term;
+    /** The latest term that is safely on disk. */
+    long keptTerm() {
+        return Math.floorDiv(keptBallot, 2);
     }
 
     void keepBallot() throws IOException {
@@ -39,7 +39,7 @@ final class Promises {
         if (ballot > keptBallot) {
             synchronized (this) {
                 folder.sync();
-                mark.raise(ballot, -1);
+                mark.raiseBallot(ballot);
                 keptBallot = Math.max(keptBallot, ballot);
             }
         }
@@ -47,7 +47,7 @@ final class Promises {
 
     /** The entry is synced. */
     void holds(long index) {
-        mark.raise(-1, index);
+        mark.raiseIndex(index);
     }
 
     void beforeTruncating(long firstDroppedIndex) {

@@ -116,7 +116,7 @@ final class RaftInbox implements AutoCloseable {
         long term = request.getLeaderTerm();
         boolean routine = division.getInfo().getCurrentTerm() == term
                 && division.getInfo().isFollower()
-                && promises.isKept(term)
+                && promises.keptTerm() == term
                 && firstConflict(request) < 0;
         return routine ? store(call, request, -1) : slowly(() -> store(call, request, firstConflict(request)));
     }
@@ -143,6 +143,11 @@ final class RaftInbox implements AutoCloseable {
     private void stored(RaftCall call, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
         if (reply.getResult() == AppendResult.NOT_LEADER) {
             return;
+        }
+        // Ratis tries only once to store a new term, and then goes on in it.
+        if (promises.keptTerm() < request.getLeaderTerm()) {
+            owner.failed(new IOException("term " + request.getLeaderTerm() + " could not be stored"));
+            throw unavailable("cannot store its term");
         }
         leaderHeardMs = RaftTiming.elapsedMs();
         leaderCommitIndex = call.commitIndex();

@@ -50,6 +50,7 @@ public final class RaftMember implements AutoCloseable {
     private final Fragments fragments = new Fragments();
     private final ClientId proposer = ClientId.randomId();
     private volatile @Nullable ParsedVoters parsed;
+    private long notCandidateMs = RaftTiming.elapsedMs();
     private long lastFlushIndex;
     private long lastFlushedMs = RaftTiming.elapsedMs();
 
@@ -105,9 +106,17 @@ public final class RaftMember implements AutoCloseable {
         return division.getInfo().getCurrentTerm();
     }
 
-    /** False once Ratis has closed itself: after an error, or on learning that this member was removed. */
+    /**
+     * False once Ratis has closed itself, or has been left a candidate that asks for no votes, as it is after an error
+     * in an election. For one thread, which asks regularly.
+     */
     public boolean isAlive() {
-        return division.getInfo().isAlive() && log().isOpened();
+        long nowMs = RaftTiming.elapsedMs();
+        if (!division.getInfo().isCandidate()) {
+            notCandidateMs = nowMs;
+        }
+        boolean stuck = nowMs - Math.max(notCandidateMs, rpc.canvassedMs()) > RaftTiming.STUCK_CANDIDATE_MS;
+        return !stuck && division.getInfo().isAlive() && log().isOpened();
     }
 
     /** The latest in the log, committed or not. */

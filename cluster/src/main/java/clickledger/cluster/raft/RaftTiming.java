@@ -12,6 +12,7 @@ final class RaftTiming {
     /** A log that has synced nothing for this long, with entries waiting, is on a stalled disk. */
     static final long STALL_MS = 500;
 
+    static final long STUCK_CANDIDATE_MS = 10_000;
     static final long URGENT_TIMEOUT_MS = 1000;
     static final long APPEND_TIMEOUT_MS = 5000;
 

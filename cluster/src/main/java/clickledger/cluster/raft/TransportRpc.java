@@ -40,6 +40,7 @@ final class TransportRpc implements ServerFactory, RaftServerRpc {
     final RaftOwner owner;
     final Set<FollowerLink> links = ConcurrentHashMap.newKeySet();
     private final Promises promises;
+    private volatile long canvassedMs = RaftTiming.elapsedMs();
 
     /** Ratis makes this by reflection, from its name. */
     public static final class Type implements RpcType {
@@ -59,6 +60,11 @@ final class TransportRpc implements ServerFactory, RaftServerRpc {
         this.shard = shard;
         this.owner = owner;
         this.promises = promises;
+    }
+
+    /** When this member last asked for a vote. */
+    long canvassedMs() {
+        return canvassedMs;
     }
 
     Parameters asParameters() {
@@ -85,6 +91,7 @@ final class TransportRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        canvassedMs = RaftTiming.elapsedMs();
         promises.keepBallot();
         byte[] reply = await(request.getServerRequest(), RaftCall.Kind.VOTE, request.toByteArray());
         // A removed member would close itself on this hint. It learns of its removal by asking the leader instead.

@@ -147,6 +147,20 @@ class DiskFaultTest {
         }
     }
 
+    /** What Ratis leaves behind if an election meets a full disk. */
+    @Test
+    void anEmptiedVoteFileOnEveryNodeCostsNoVote() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            cluster.add(5, 0);
+            cluster.nodes.forEach(Node::stop);
+            for (Node node : cluster.nodes) {
+                Files.write(node.logFiles("raft-meta").getFirst(), new byte[0]);
+            }
+            cluster.nodes.forEach(Node::start);
+            cluster.assertNothingLost();
+        }
+    }
+
     @Test
     void anotherNodesDiskIsRefused() throws IOException {
         try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
