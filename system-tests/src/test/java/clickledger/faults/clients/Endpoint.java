@@ -23,12 +23,12 @@ public record Endpoint(int node, String url, String token, HttpClient http) {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(8);
     private static final Duration DOWNLOAD_LIMIT = Duration.ofMinutes(1);
 
-    /** A read that was answered with another status than 200. */
+    /** A call that was answered with another status than 200. */
     public static final class Declined extends IOException {
         final int status;
 
         Declined(String path, int status, Object body) {
-            super("GET " + path + " answered " + status + " " + body);
+            super(path + " answered " + status + " " + body);
             this.status = status;
         }
     }
@@ -71,6 +71,15 @@ public record Endpoint(int node, String url, String token, HttpClient http) {
                 request(path).header("Content-Type", contentType).POST(BodyPublishers.ofString(body)),
                 BodyHandlers.ofString(),
                 CALL_LIMIT);
+    }
+
+    /** A POST that must succeed. */
+    public JsonNode order(String path, String body) throws IOException {
+        HttpResponse<String> answer = post(path, "application/json", body);
+        if (answer.statusCode() != 200) {
+            throw new Declined(path, answer.statusCode(), answer.body());
+        }
+        return json(answer);
     }
 
     static JsonNode json(HttpResponse<String> answer) {

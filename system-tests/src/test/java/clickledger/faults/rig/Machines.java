@@ -3,6 +3,9 @@ package clickledger.faults.rig;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterCopy;
 import clickledger.faults.clients.Patience;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +22,9 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /** A local cluster's processes, disks, clocks and network, and all that can be done to them. Each act is noted. */
 public final class Machines implements AutoCloseable {
@@ -32,10 +37,13 @@ public final class Machines implements AutoCloseable {
     private final Consumer<String> note;
     private final LocalCluster cluster;
     private final List<String> jvmOptions;
+    private final int port;
+    private int slotsUsed;
 
     Machines(Scenario scenario, Path folder, Consumer<String> note) throws IOException {
         this.note = note;
-        int port = freePorts();
+        port = freePorts();
+        slotsUsed = scenario.nodes;
         cluster = LocalCluster.create(
                 folder,
                 scenario.nodes,
@@ -75,6 +83,36 @@ public final class Machines implements AutoCloseable {
 
     String token() throws IOException {
         return cluster.token();
+    }
+
+    /**
+     * Does what {@code clickledger nodes add} does, but with a proxy before the new node, and doesn't start it.
+     *
+     * @param register posts the node's addresses to the cluster, and gives the answer
+     */
+    public int add(Function<String, JsonNode> register) throws IOException {
+        int slot = ++slotsUsed;
+        String url = "http://127.0.0.1:" + LocalCluster.httpPort(port, slot);
+        String peerAddress = "127.0.0.1:" + network.proxy(slot, LocalCluster.peerPort(port, slot));
+        JsonNode roster = register.apply("{\"url\": \"%s\", \"peer_address\": \"%s\"}".formatted(url, peerAddress));
+        List<Roster.Seat> seats = roster.get("nodes")
+                .valueStream()
+                .map(node -> new Member(
+                        node.get("id").asInt(),
+                        node.get("peer_address").asString(),
+                        node.get("url").asString(),
+                        node.get("zone").asString()))
+                .map(member -> new Roster.Seat(member, Roster.Duty.ACTIVE))
+                .toList();
+        LocalNode node = cluster.addNode(slot, slot, Map.of());
+        RosterCopy.write(node.configDir(), new Roster(0, roster.get("replicas").asInt(), 0, seats, List.of()));
+        return slot;
+    }
+
+    /** Takes a node away for good. */
+    public void retire(int node) throws IOException {
+        kill(node);
+        node(node).retire();
     }
 
     /** Starts those that are down. */

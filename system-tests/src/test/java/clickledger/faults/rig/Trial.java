@@ -139,6 +139,12 @@ public final class Trial {
         return period;
     }
 
+    /** Repeats an operator's request to a node until it succeeds. */
+    public JsonNode order(int node, String path, String body) {
+        note(path + " " + body);
+        return Patience.answer(path, () -> endpoint(node).order(path, body));
+    }
+
     /** The shards as a node's status lists them. */
     public List<JsonNode> shards(int node) {
         return Patience.answer("a status", () -> endpoint(node).get("/v1/status"))

@@ -1,0 +1,90 @@
+package clickledger.faults;
+
+import clickledger.faults.clients.Patience;
+import clickledger.faults.rig.Scenario;
+import clickledger.faults.rig.Trial;
+import java.io.IOException;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Each fault strikes while replicas are moving. */
+@Tag("faults")
+@Execution(ExecutionMode.CONCURRENT)
+class MembershipUnderFaultsTest {
+    @Test
+    void aClusterGrowsToFiveReplicasThroughCrashes() throws Exception {
+        new Scenario("grow", 901).check(trial -> {
+            trial.clients.awaitSealed(trial.cut());
+            int fourth = add(trial);
+            soon(trial);
+            trial.machines.kill(1);
+            soon(trial);
+            trial.machines.destroy(fourth);
+            trial.machines.start(1, fourth);
+            awaitSettled(trial, 2);
+
+            add(trial);
+            trial.order(2, "/v1/replicas", "{\"replicas\": 5}");
+            trial.cut();
+            soon(trial);
+            trial.machines.kill(trial.machines.all());
+            trial.machines.start(trial.machines.all());
+            awaitSettled(trial, 2);
+
+            trial.machines.destroy(1, 2);
+            trial.expectService(3, 4, 5);
+            trial.recover(1, 2);
+        });
+    }
+
+    @Test
+    void aLiveAndADeadNodeAreReplacedThroughPartitions() throws Exception {
+        new Scenario("replace", 902).check(trial -> {
+            int fourth = add(trial);
+            trial.machines.awaitReady(fourth);
+            trial.order(2, "/v1/nodes/1/duty", "{\"duty\": \"leaving\"}");
+            trial.clients.detach(1);
+            soon(trial);
+            trial.machines.isolate(2);
+            trial.cut();
+            Patience.hold(4000);
+            trial.machines.heal();
+            awaitSettled(trial, 2);
+            trial.machines.retire(1);
+            trial.recover();
+
+            trial.machines.destroy(2);
+            trial.clients.detach(2);
+            trial.machines.retire(2);
+            add(trial);
+            trial.order(3, "/v1/nodes/2/duty", "{\"duty\": \"leaving\"}");
+            soon(trial);
+            trial.machines.pause(3);
+            Patience.hold(4000);
+            trial.machines.resume(3);
+            awaitSettled(trial, 3);
+        });
+    }
+
+    /** Returns once the new node answers, which is when it starts to copy. */
+    private static int add(Trial trial) throws IOException {
+        int node = trial.machines.add(body -> trial.order(3, "/v1/nodes", body));
+        trial.machines.start(node);
+        trial.clients.attach(trial.endpoint(node));
+        trial.shards(node);
+        return node;
+    }
+
+    private static void soon(Trial trial) {
+        Patience.hold(trial.random.nextInt(1500));
+    }
+
+    private static void awaitSettled(Trial trial, int node) {
+        Patience.until(
+                "every replica is in its place",
+                () -> trial.endpoint(node).get("/v1/nodes").required("settled").asBoolean());
+        trial.note("settled");
+    }
+}

@@ -1,0 +1,130 @@
+package clickledger.faults;
+
+import clickledger.faults.checks.Findings;
+import clickledger.faults.clients.Endpoint;
+import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.Recorder;
+import clickledger.faults.clients.WallTime;
+import clickledger.faults.history.Aftermath;
+import clickledger.faults.history.Billing;
+import clickledger.faults.history.Event.Write;
+import clickledger.faults.history.History;
+import clickledger.faults.history.Outcome;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The recording clients and the checks as a program, for a fresh cluster on other machines whose faults someone else
+ * brings about. {@code clickledger load} may run beside it. See {@code docs/internals/fault-tests.md}.
+ */
+public final class RemoteCheck {
+    private static final Duration GAP_WORTH_TELLING = Duration.ofMillis(700);
+
+    private RemoteCheck() {}
+
+    /** Takes the admin folder that {@code init} wrote, a seed, the seconds to record for, and a folder for results. */
+    public static void main(String[] arguments) throws Exception {
+        List<Endpoint> endpoints = endpoints(Path.of(arguments[0]));
+        Path out = Files.createDirectories(Path.of(arguments[3]));
+        Endpoint first = endpoints.getFirst();
+        JsonNode settings =
+                Patience.answer("a status", () -> first.get("/v1/status")).required("billing");
+        Billing billing = new Billing(
+                ZoneId.of(settings.get("zone").asString()),
+                settings.get("grace_ms").asLong());
+        WallTime time = new WallTime(shiftMs -> awaitSeal(first, billing, System.currentTimeMillis() + shiftMs));
+        Findings findings;
+        try (Recorder clients = new Recorder(Long.parseLong(arguments[1]), billing, time)) {
+            Instant start = Instant.now();
+            long startNs = System.nanoTime();
+            endpoints.forEach(clients::attach);
+            try {
+                Patience.hold(1000 * Long.parseLong(arguments[2]));
+                printGaps(clients.history(), start, startNs);
+                Aftermath aftermath = clients.settle(out.resolve("archive"));
+                System.out.println(clients.history().summary());
+                aftermath.extents().forEach(System.out::println);
+                aftermath.statements().forEach(day -> System.out.println(day.period() + " " + day.invoiced()));
+                findings = Findings.of(clients.history(), aftermath);
+            } finally {
+                clients.history().save(out.resolve("history.txt.gz"));
+            }
+        }
+        System.out.println("seed " + arguments[1] + ": " + findings);
+        System.exit(findings.broken().isEmpty() ? 0 : 1);
+    }
+
+    /** Waits with no limit, since the cut may be hours away. */
+    private static void awaitSeal(Endpoint endpoint, Billing billing, long cutMs) {
+        String path = "/v1/periods/"
+                + billing.period(cutMs - billing.graceMs() - Duration.ofHours(1).toMillis());
+        System.out.println(
+                "waiting for the seal after " + Instant.ofEpochMilli(cutMs) + "; set the nodes' clocks past that");
+        while (true) {
+            try {
+                if (endpoint.get(path).required("state").asString().equals("sealed")) {
+                    System.out.println("sealed at " + Instant.now());
+                    return;
+                }
+            } catch (IOException _) {
+                // The period has not begun, or the node is away.
+            }
+            Patience.hold(1000);
+        }
+    }
+
+    /** Times in which no node confirmed a request that was large enough to touch every click shard. */
+    private static void printGaps(History history, Instant start, long startNs) {
+        List<Write> writes = history.all(Write.class);
+        long[] endsNs = writes.stream()
+                .filter(write ->
+                        write.items().size() >= 30 && write.outcomes().stream().noneMatch(Outcome::needsRetry))
+                .mapToLong(write -> write.span().endedNs())
+                .sorted()
+                .toArray();
+        for (int index = 1; index < endsNs.length; index++) {
+            Duration gap = Duration.ofNanos(endsNs[index] - endsNs[index - 1]);
+            if (gap.compareTo(GAP_WORTH_TELLING) > 0) {
+                System.out.println(
+                        "gap of " + gap.toMillis() + " ms from " + start.plusNanos(endsNs[index - 1] - startNs));
+            }
+        }
+    }
+
+    private static List<Endpoint> endpoints(Path admin) throws IOException, GeneralSecurityException {
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        try (InputStream pem = Files.newInputStream(admin.resolve("ca.pem"))) {
+            trusted.setCertificateEntry(
+                    "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(trusted);
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, trust.getTrustManagers(), null);
+        HttpClient http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(tls)
+                .build();
+        String token = Files.readString(admin.resolve("admin.token")).strip();
+        List<Endpoint> endpoints = new ArrayList<>();
+        for (String url : Files.readAllLines(admin.resolve("urls"))) {
+            endpoints.add(new Endpoint(endpoints.size() + 1, url, token, http));
+        }
+        return endpoints;
+    }
+}
