@@ -17,6 +17,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.server.api.HttpApi;
 import clickledger.server.api.NodeServices;
+import clickledger.server.console.ConsoleRoutes;
 import clickledger.server.recount.RecountService;
 import clickledger.server.retention.Retention;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -25,7 +26,6 @@ import java.nio.channels.FileChannel;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,7 +99,7 @@ public final class Node implements AutoCloseable {
                 Certificates.forClients(config),
                 services,
                 config.definition().adminTokenSha256(),
-                List.of()));
+                new ConsoleRoutes().routes()));
         started.push(() -> host.handOverLeadership().join());
         LOG.info(
                 "node {} of cluster {} has started",

@@ -1,0 +1,220 @@
+// @ts-check
+import { changed, href, path } from "../lib/address.js";
+import { ApiError, download, get, getAll } from "../lib/api.js";
+import { fill, h } from "../lib/dom.js";
+import { count, inCurrency, money, percent, sum } from "../lib/numbers.js";
+import { may, session } from "../lib/session.js";
+import { formatDay, formatDuration, formatMinute, formatSecond, iso } from "../lib/time.js";
+import { action } from "../ui/forms.js";
+import { windowAddress } from "../ui/links.js";
+import { loaded } from "../ui/loading.js";
+import { badge, card, heading, link, muted, note, notice, sideBySide, tiles } from "../ui/parts.js";
+import { table, totalsColumns } from "../ui/table.js";
+import { Chart, slotBadges, slotName } from "./chart.js";
+import { controls } from "./controls.js";
+import { presetOf, rangeOf, slotsOf, stepsOf } from "./range.js";
+
+/** @import { Range, Slot } from "./range.js" */
+/** @typedef {{range: Range, nowMs: number, counts: Api.Counts, top: Api.Ads | null}} Figures */
+
+const REFRESH_MS = { minute: 2_000, hour: 10_000, day: 30_000 };
+const FEW_ROWS = 10;
+const MANY_ADS = 500;
+/** The watermark normally trails the clock by a second or two. */
+const BEHIND_MS = 15_000;
+
+/** @param {Visit} visit */
+export function dashboardPage(visit) {
+  const [advertiser] = visit.values;
+  const { ad, as_of: asOf } = visit.query;
+  const step = stepsOf(visit.query).chosen;
+  const summary = h("div", { class: "stack" });
+  const details = h("div");
+  const chart = new Chart(step, (slot) => closerAddress(visit, slot, step), visit.signal);
+  const body = h("div", { class: "stack" }, summary, card(`By ${step}`, chart.element), details);
+
+  /** @param {Figures} figures */
+  function render(figures) {
+    const slots = slotsOf(figures.range, figures.counts);
+    const steps = stepsCard(visit, slots, step);
+    fill(summary, freshness(visit, figures), totalTiles(figures));
+    chart.show(slots, Date.parse(figures.counts.watermark));
+    fill(details, figures.top ? sideBySide(topAdsCard(visit, figures.top, figures.range), steps) : steps);
+    return body;
+  }
+
+  const showsInvoices = may("finance") && !ad;
+  return [
+    heading(ad ? `Ad ${ad}` : `Advertiser ${advertiser}`, {
+      trail: ad ? [link(changed(visit, { ad: null }), `All ads of advertiser ${advertiser}`)] : undefined,
+      actions: [
+        showsInvoices && h("a", { class: "button", href: href(path`/advertisers/${advertiser}/invoices`) }, "Invoices"),
+        action("Download CSV", () => downloadCounts(visit)),
+      ],
+    }),
+    controls(visit),
+    loaded(
+      visit.signal,
+      () => loadFigures(visit),
+      render,
+      () => (asOf ? null : REFRESH_MS[step]),
+    ),
+  ];
+}
+
+/** @param {Visit} visit */
+function countsPath({ values: [advertiser], query: { ad } }) {
+  return ad ? path`/v1/advertisers/${advertiser}/ads/${ad}/counts` : path`/v1/advertisers/${advertiser}/counts`;
+}
+
+/**
+ * The present is the cluster's, which may be a manual clock, and never the browser's.
+ * @param {Visit} visit
+ */
+async function presentMs({ query, signal }) {
+  const now = query.as_of ?? /** @type {Api.Status} */ (await get("/v1/status", {}, signal)).now;
+  if (!now) throw new ApiError(503, "The cluster's time is not known at the moment.");
+  return Date.parse(now);
+}
+
+/**
+ * @param {Visit} visit
+ * @returns {Promise<Figures>}
+ */
+async function loadFigures(visit) {
+  const {
+    values: [advertiser],
+    query,
+    signal,
+  } = visit;
+  const nowMs = await presentMs(visit);
+  const range = rangeOf(query, nowMs);
+  const ends = { from: iso(range.fromMs), to: iso(range.toMs) };
+  /** @type {Api.Counts} */
+  const counts = await getAll(countsPath(visit), "windows", { ...ends, step: range.step, as_of: query.as_of }, signal);
+  // At the same watermark, so that the ads add up to the totals above them.
+  const topQuery = { ...ends, as_of: counts.watermark, limit: query.rows ? MANY_ADS : FEW_ROWS };
+  const top = query.ad ? null : await get(path`/v1/advertisers/${advertiser}/ads`, topQuery, signal);
+  return { range, nowMs, counts, top };
+}
+
+/** @param {Visit} visit */
+async function downloadCounts(visit) {
+  const {
+    values: [advertiser],
+    query,
+  } = visit;
+  const { fromMs, toMs, step } = rangeOf(query, await presentMs(visit));
+  const name = ["counts", advertiser, query.ad, formatDay(fromMs), `by-${step}`].filter(Boolean).join("-");
+  await download(
+    `${countsPath(visit)}.csv`,
+    { from: iso(fromMs), to: iso(toMs), step, as_of: query.as_of },
+    `${name}.csv`,
+  );
+}
+
+/**
+ * A day opens into its hours, an hour into its minutes, and a minute into its ads or, for one ad, its revisions.
+ * @param {Visit} visit
+ * @param {Slot} slot
+ * @param {Api.Step} step
+ */
+function closerAddress(visit, slot, step) {
+  const { ad } = visit.query;
+  if (ad && step === "minute") return windowAddress(visit.values[0], ad, slot.startMs);
+  return changed(visit, {
+    from: iso(slot.startMs),
+    to: iso(slot.endMs),
+    range: null,
+    step: step === "day" ? "hour" : "minute",
+  });
+}
+
+/**
+ * @param {Visit} visit
+ * @param {Figures} figures
+ */
+function freshness(visit, { range, nowMs, counts }) {
+  const watermark = h("strong", {}, `${formatSecond(counts.watermark)} ${session().billing.zone}`);
+  const shown = presetOf(visit.query)
+    ? `From ${formatMinute(range.fromMs)}. `
+    : `${formatMinute(range.fromMs)} to ${formatMinute(range.toMs)}. `;
+  if (visit.query.as_of) {
+    return notice(
+      "warn",
+      shown,
+      "These are the figures as they stood at ",
+      watermark,
+      ". ",
+      link(changed(visit, { as_of: null }), "Show the latest"),
+    );
+  }
+  const lagMs = nowMs - Date.parse(counts.watermark);
+  const state = lagMs > BEHIND_MS ? badge(`${formatDuration(lagMs)} behind`, "warn") : badge("live", "good");
+  return h(
+    "p",
+    { class: "freshness" },
+    state,
+    muted([shown, "Includes every click received before the watermark, ", watermark, "."]),
+  );
+}
+
+/** @param {Figures} figures */
+function totalTiles({ range, counts }) {
+  const { clicks, voided, cost_micros } = sum(counts.windows);
+  const isUnknown = counts.windows.length === 0 && range.fromMs >= Date.parse(counts.watermark);
+  const ifKnown = (/** @type {Content} */ figure) => (isUnknown ? muted("not known yet") : figure);
+  return tiles(
+    ["Gross clicks", ifKnown(count(clicks + voided)), "Each click once, without retries"],
+    ["Voided", ifKnown(count(voided)), `${percent(voided, clicks + voided)} of gross, not charged`],
+    ["Billable clicks", ifKnown(count(clicks)), "Gross less voided"],
+    [inCurrency("Spend"), ifKnown(money(cost_micros)), "For the billable clicks"],
+  );
+}
+
+/**
+ * @param {Visit} visit
+ * @param {Api.Ads} top
+ * @param {Range} range
+ */
+function topAdsCard(visit, top, range) {
+  /** @type {Column<Api.Ad>} */
+  const name = { title: "Ad", cell: (ad) => link(changed(visit, { ad: ad.ad_id }), ad.ad_id) };
+  const whenEmpty =
+    range.fromMs < Date.parse(top.watermark) ? "No ad has had a click in this range." : "Not known yet.";
+  return card(
+    "Top ads",
+    table([name, ...totalsColumns()], top.ads, whenEmpty),
+    top.next_cursor &&
+      note(
+        visit.query.rows
+          ? `These are the ${MANY_ADS} with the highest spend.`
+          : link(changed(visit, { rows: "all" }), "Show more ads"),
+      ),
+  );
+}
+
+/**
+ * @param {Visit} visit
+ * @param {Slot[]} slots
+ * @param {Api.Step} step
+ */
+function stepsCard(visit, slots, step) {
+  const all = slots
+    .flatMap((slot) =>
+      slot.totals && (slot.revised || slot.totals.clicks + slot.totals.voided > 0) ? [{ ...slot.totals, slot }] : [],
+    )
+    .reverse();
+  const rows = visit.query.rows ? all : all.slice(0, FEW_ROWS);
+  /** @type {Column<(typeof all)[number]>} */
+  const name = {
+    title: "Start",
+    cell: ({ slot }) => [link(closerAddress(visit, slot, step), slotName(slot, step)), slotBadges(slot)],
+  };
+  const whenEmpty = slots[0].totals ? "No clicks in this range." : "Not known yet.";
+  return card(
+    `Latest ${step}s`,
+    table([name, ...totalsColumns()], rows, whenEmpty),
+    rows.length < all.length && note(link(changed(visit, { rows: "all" }), `Show all ${step}s`)),
+  );
+}

@@ -1,0 +1,90 @@
+// @ts-check
+// Which stretch of time a dashboard shows, and in what steps. All of it lives in the address, so a view can be shared.
+import { DAY_MS, HOUR_MS, MINUTE_MS, endOf, startOf } from "../lib/time.js";
+
+/** @typedef {{fromMs: number, toMs: number, step: Api.Step}} Range */
+/** @typedef {{startMs: number, endMs: number, totals: Api.Totals | null, revised: boolean, complete: boolean}} Slot `totals` is null while nothing is known */
+
+export const PRESETS = new Map([
+  ["1h", HOUR_MS],
+  ["6h", 6 * HOUR_MS],
+  ["24h", DAY_MS],
+  ["7d", 7 * DAY_MS],
+  ["30d", 30 * DAY_MS],
+]);
+
+/** @type {[Api.Step, number][]} */
+const STEPS = [
+  ["minute", MINUTE_MS],
+  ["hour", HOUR_MS],
+  ["day", DAY_MS],
+];
+const MAX_SLOTS = 3_000;
+const COMFORTABLE_SLOTS = 400;
+/** A preset reaches a little past the present, which leaves room to show that the rest is unknown. */
+const ROOM_AHEAD = 0.1;
+
+/**
+ * The name of the preset, or nothing for a range with fixed ends.
+ * @param {Visit["query"]} query
+ */
+export function presetOf(query) {
+  if (query.from && query.to) return undefined;
+  return PRESETS.has(query.range ?? "") ? query.range : "1h";
+}
+
+/** @param {Visit["query"]} query */
+function spanMs(query) {
+  const span = PRESETS.get(presetOf(query) ?? "") ?? Date.parse(query.to ?? "") - Date.parse(query.from ?? "");
+  if (!(span > 0)) throw new Error("A range must end after it starts.");
+  return span;
+}
+
+/**
+ * The steps in which the range can be drawn, and the one to use.
+ * @param {Visit["query"]} query
+ */
+export function stepsOf(query) {
+  const span = spanMs(query);
+  const offered = STEPS.filter(([, ms]) => span / ms <= MAX_SLOTS).map(([step]) => step);
+  if (offered.length === 0) throw new Error(`A range may have ${MAX_SLOTS} days at most.`);
+  const [comfortable] = STEPS.find(([, ms]) => span / ms <= COMFORTABLE_SLOTS) ?? STEPS[2];
+  return { offered, chosen: offered.find((step) => step === query.step) ?? comfortable };
+}
+
+/**
+ * The range, widened to whole steps.
+ * @param {Visit["query"]} query
+ * @param {number} nowMs
+ * @returns {Range}
+ */
+export function rangeOf(query, nowMs) {
+  const step = stepsOf(query).chosen;
+  const span = spanMs(query);
+  const [fromMs, toMs] = presetOf(query)
+    ? [nowMs - span, nowMs + span * ROOM_AHEAD]
+    : [Date.parse(query.from ?? ""), Date.parse(query.to ?? "")];
+  return { fromMs: startOf(fromMs, step), toMs: endOf(startOf(toMs - 1, step), step), step };
+}
+
+/**
+ * Every step of the range. The API leaves out those with no entry: before the watermark that means zero, and after it unknown.
+ * @param {Range} range
+ * @param {Api.Counts} counts
+ */
+export function slotsOf({ fromMs, toMs, step }, counts) {
+  const watermarkMs = Date.parse(counts.watermark);
+  const windows = new Map(counts.windows.map((window) => [Date.parse(window.start), window]));
+  const starts = new Set(windows.keys());
+  for (let startMs = fromMs; startMs < toMs; startMs = endOf(startMs, step)) starts.add(startMs);
+  return [...starts]
+    .sort((a, b) => a - b)
+    .map(
+      /** @returns {Slot} */ (startMs, index, sorted) => {
+        const window = windows.get(startMs);
+        const endMs = sorted[index + 1] ?? toMs;
+        const totals = window ?? (startMs < watermarkMs ? { clicks: 0, voided: 0, cost_micros: 0n } : null);
+        return { startMs, endMs, totals, revised: window?.revised ?? false, complete: endMs <= watermarkMs };
+      },
+    );
+}

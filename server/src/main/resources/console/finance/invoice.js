@@ -1,0 +1,127 @@
+// @ts-check
+import { href, path } from "../lib/address.js";
+import { ApiError, download } from "../lib/api.js";
+import { count, inCurrency, minorToMicros, money } from "../lib/numbers.js";
+import { advertiserLink, invoiceLink, periodLink } from "../ui/links.js";
+import { action } from "../ui/forms.js";
+import { loaded } from "../ui/loading.js";
+import { badge, card, empty, heading, link, note, tiles } from "../ui/parts.js";
+import { getPage, growingTable, numberColumn, pagedTable } from "../ui/table.js";
+
+/** @type {Record<number, string | undefined>} */
+const WHY_NONE = {
+  404: "There is no invoice: nothing was billed to this advertiser in this period.",
+  409: "There is no invoice yet. It is issued when the period is sealed.",
+};
+
+/**
+ * @param {Column<Api.Invoice>} distinguishing what tells the invoices of one list apart
+ * @returns {Column<Api.Invoice>[]}
+ */
+export function invoiceColumns(distinguishing) {
+  return [
+    {
+      title: "Invoice",
+      cell: (invoice) => invoiceLink(invoice.advertiser_id, invoice.period, `No. ${invoice.number}`),
+    },
+    distinguishing,
+    numberColumn("Voided", (invoice) => count(invoice.voided)),
+    numberColumn("Billed clicks", (invoice) => count(invoice.clicks)),
+    numberColumn(inCurrency("Cost"), (invoice) => money(invoice.cost_micros)),
+    numberColumn(inCurrency("Due"), (invoice) => money(minorToMicros(invoice.amount_due))),
+  ];
+}
+
+/** @param {Visit} visit */
+export function invoicesPage({ values: [advertiser], signal }) {
+  return [
+    heading("Invoices", {
+      trail: [advertiserLink(advertiser, `Advertiser ${advertiser}`)],
+      about: "One for each sealed day with a charge or a credit.",
+    }),
+    card(
+      "Newest first",
+      pagedTable(signal, {
+        path: path`/v1/advertisers/${advertiser}/invoices`,
+        field: "invoices",
+        columns: invoiceColumns({ title: "Period", cell: (invoice) => periodLink(invoice.period) }),
+        whenEmpty: "No invoices yet. A day is invoiced once it is sealed.",
+      }),
+    ),
+  ];
+}
+
+/** @param {Visit} visit */
+export function invoicePage(visit) {
+  const {
+    values: [advertiser, period],
+    signal,
+  } = visit;
+  const lines = {
+    path: path`/v1/periods/${period}/invoices/${advertiser}`,
+    field: "lines",
+    columns: lineColumns(visit),
+    whenEmpty: "No lines.",
+  };
+
+  /** @returns {Promise<Api.Invoice | string>} */
+  const load = () =>
+    getPage(signal, lines).catch(
+      (error) => (error instanceof ApiError && WHY_NONE[error.status]) || Promise.reject(error),
+    );
+
+  /** @param {Api.Invoice | string} invoice */
+  function render(invoice) {
+    if (typeof invoice === "string") return card("No invoice", empty(invoice));
+    return [
+      tiles(
+        ["Invoice number", String(invoice.number), "Sealed, and final"],
+        ["Billed clicks", count(invoice.clicks), `After ${count(invoice.voided)} voided`],
+        [inCurrency("Cost"), money(invoice.cost_micros), ["Rounding ", money(invoice.rounding_micros, "+")]],
+        [
+          inCurrency("Amount due"),
+          money(minorToMicros(invoice.amount_due)),
+          invoice.amount_due < 0n ? "A credit" : "Cost plus rounding",
+        ],
+      ),
+      card(
+        "Lines",
+        growingTable(signal, lines, invoice),
+        note("Rounding is carried from invoice to invoice, so it never piles up."),
+      ),
+    ];
+  }
+
+  const trail = [
+    advertiserLink(advertiser, `Advertiser ${advertiser}`),
+    link(href(path`/advertisers/${advertiser}/invoices`), "Invoices"),
+  ];
+  const actions = action("Download for printing", () =>
+    download(`${lines.path}/print`, {}, `invoice-${period}-${advertiser}.html`),
+  );
+  return [heading(`Invoice for ${period}`, { trail, actions }), loaded(signal, load, render)];
+}
+
+/**
+ * @param {Visit} visit
+ * @returns {Column<Api.Line>[]}
+ */
+function lineColumns(visit) {
+  const [, period] = visit.values;
+  return [
+    { title: "Ad", cell: (line) => line.ad_id },
+    {
+      title: "Day of the clicks",
+      cell: (line) => [
+        line.service_period,
+        line.service_period !== period && badge(line.cost_micros < 0n ? "credit" : "prior period", "warn"),
+      ],
+    },
+    numberColumn("Voided", (line) => count(line.voided)),
+    numberColumn("Billed clicks", (line) => count(line.clicks)),
+    numberColumn(inCurrency("Cost"), (line) => money(line.cost_micros)),
+    numberColumn("Why", (line) =>
+      link(href(visit.path + path`/ads/${line.ad_id}/days/${line.service_period}`), "Explain"),
+    ),
+  ];
+}

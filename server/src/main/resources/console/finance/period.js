@@ -1,0 +1,92 @@
+// @ts-check
+import { go, href, path } from "../lib/address.js";
+import { download, get } from "../lib/api.js";
+import { h } from "../lib/dom.js";
+import { count, inCurrency, money } from "../lib/numbers.js";
+import { may } from "../lib/session.js";
+import { formatMinute } from "../lib/time.js";
+import { action, form, idField } from "../ui/forms.js";
+import { advertiserLink, invoiceAddress } from "../ui/links.js";
+import { loaded } from "../ui/loading.js";
+import { card, facts, heading, link, tiles } from "../ui/parts.js";
+import { pagedTable } from "../ui/table.js";
+import { conflictsCard, unmatchedCard } from "./findings.js";
+import { invoiceColumns } from "./invoice.js";
+import { blockers, stateBadge } from "./periods.js";
+import { reconciliation } from "./reconciliation.js";
+
+const REFRESH_MS = 2_000;
+
+/** @param {Visit} visit */
+export function periodPage({ values: [name], signal }) {
+  /** @param {Api.Period} period */
+  function render(period) {
+    const { recount } = period;
+    if (!recount) return stateCard(period);
+    return [
+      tiles(
+        ["Billed clicks", count(recount.clicks)],
+        [inCurrency("Billed"), money(recount.cost_micros)],
+        ["Conflicts", count(recount.conflicts)],
+        ["Unmatched verdicts", count(recount.unmatched_verdicts)],
+      ),
+      reconciliation(recount),
+      stateCard(period),
+      recount.conflicts > 0 && conflictsCard(name, signal),
+      recount.unmatched_verdicts > 0 && unmatchedCard(name, signal),
+      may("finance") && invoicesCard(name, signal),
+    ];
+  }
+  return [
+    heading(`Period ${name}`, { trail: [link(href("/periods"), "Billing periods")] }),
+    loaded(
+      signal,
+      () => get(path`/v1/periods/${name}`, {}, signal),
+      render,
+      (period) => (period.recount ? null : REFRESH_MS),
+    ),
+  ];
+}
+
+/** @param {Api.Period} period */
+function stateCard(period) {
+  return card(
+    period.state === "sealed" ? "Seal" : "Not sealed yet",
+    facts(
+      ["State", stateBadge(period.state)],
+      ["Waiting for", period.state !== "sealed" && blockers(period)],
+      ["Covers", `${formatMinute(period.start)} to ${formatMinute(period.end)}`],
+      ["Cut", formatMinute(period.cut)],
+      ["Hash", period.seal_hash && h("code", {}, period.seal_hash)],
+      ["Previous hash", period.previous_seal_hash && h("code", {}, period.previous_seal_hash)],
+    ),
+  );
+}
+
+/**
+ * @param {string} period
+ * @param {AbortSignal} signal
+ */
+function invoicesCard(period, signal) {
+  const find = form("Find invoice", idField("Advertiser id", "advertiser", { required: true }), ({ advertiser }) =>
+    go(invoiceAddress(advertiser, period)),
+  );
+  const exports = ["invoices.csv", "invoices.ndjson", "lines.csv", "lines.ndjson"].map((file) =>
+    action(file, () => download(path`/v1/periods/${period}/${file}`, {}, `${period}-${file}`)),
+  );
+  return card(
+    "Invoices",
+    h(
+      "div",
+      { class: "toolbar" },
+      find,
+      h("div", { class: "actions exports", role: "group", "aria-label": "Export" }, exports),
+    ),
+    pagedTable(signal, {
+      path: path`/v1/periods/${period}/invoices`,
+      field: "invoices",
+      columns: invoiceColumns({ title: "Advertiser", cell: (invoice) => advertiserLink(invoice.advertiser_id) }),
+      whenEmpty: "Nothing was billed to this period.",
+    }),
+  );
+}

@@ -1,0 +1,79 @@
+// @ts-check
+import { changed } from "../lib/address.js";
+import { getAll } from "../lib/api.js";
+import { h } from "../lib/dom.js";
+import { count, counted, inCurrency, money } from "../lib/numbers.js";
+import { formatMinute } from "../lib/time.js";
+import { periodLink } from "../ui/links.js";
+import { loaded } from "../ui/loading.js";
+import { badge, card, heading, link, muted, note } from "../ui/parts.js";
+import { numberColumn, table } from "../ui/table.js";
+
+const REFRESH_MS = 5_000;
+const RECENT = 45;
+
+/** @param {Visit} visit */
+export function periodsPage(visit) {
+  /** @param {{periods: Api.Period[]}} answer */
+  function render({ periods }) {
+    const shown = periods.toReversed().slice(0, visit.query.rows ? undefined : RECENT);
+    return card(
+      "Newest first",
+      table(columns(), shown),
+      shown.length < periods.length && note(link(changed(visit, { rows: "all" }), "Show all periods")),
+    );
+  }
+  return [
+    heading("Billing periods", {
+      about:
+        "A period is one day. After its cut it is recounted from the archive and sealed, and then it never changes.",
+    }),
+    loaded(
+      visit.signal,
+      () => getAll("/v1/periods", "periods", {}, visit.signal),
+      render,
+      () => REFRESH_MS,
+    ),
+  ];
+}
+
+/** @param {Api.PeriodState} state */
+export function stateBadge(state) {
+  return badge(state, /** @type {const} */ ({ open: "plain", closing: "warn", sealed: "good" })[state]);
+}
+
+/**
+ * What keeps a period from being sealed.
+ * @param {{waiting_for: string[], cut: string}} period
+ */
+export function blockers({ waiting_for: reasons, cut }) {
+  return h(
+    "ul",
+    { class: "plain-list" },
+    (reasons.length > 0 ? reasons : [`its cut at ${formatMinute(cut)}`]).map((reason) => h("li", {}, reason)),
+  );
+}
+
+/** @returns {Column<Api.Period>[]} */
+function columns() {
+  const unsealed = () => muted("not sealed");
+  return [
+    { title: "Period", cell: (row) => periodLink(row.period) },
+    { title: "State", cell: (row) => stateBadge(row.state) },
+    { title: "Cut", cell: (row) => formatMinute(row.cut) },
+    { title: "Waiting for", kind: "text", cell: (row) => row.state !== "sealed" && blockers(row) },
+    { title: "Findings", cell: ({ recount }) => recount && findings(recount) },
+    numberColumn("Billed clicks", ({ recount }) => (recount ? count(recount.clicks) : unsealed())),
+    numberColumn(inCurrency("Billed"), ({ recount }) => (recount ? money(recount.cost_micros) : unsealed())),
+  ];
+}
+
+/** @param {Api.Reconciliation} recount */
+function findings({ adjustments, conflicts, unmatched_verdicts: unmatched }) {
+  if (adjustments + conflicts + unmatched === 0) return muted("none");
+  return [
+    adjustments > 0 && badge(counted(adjustments, "adjustment"), "bad"),
+    conflicts > 0 && badge(counted(conflicts, "conflict"), "warn"),
+    unmatched > 0 && badge(counted(unmatched, "unmatched verdict"), "warn"),
+  ];
+}

@@ -1,0 +1,128 @@
+// @ts-check
+import { go, href, path } from "../lib/address.js";
+import { get, send } from "../lib/api.js";
+import { h } from "../lib/dom.js";
+import { count, inCurrency, money } from "../lib/numbers.js";
+import { may } from "../lib/session.js";
+import { formatMinute, formatSecond } from "../lib/time.js";
+import { action, confirmed } from "../ui/forms.js";
+import { loaded } from "../ui/loading.js";
+import { badge, card, facts, given, heading, link, notice, tiles } from "../ui/parts.js";
+import { numberColumn, pagedTable } from "../ui/table.js";
+
+const REFRESH_MS = 1_500;
+
+/** @type {Record<Api.Rule["state"], [import("../ui/parts.js").Tone, meaning: string]>} */
+const STATES = {
+  applying: ["warn", "Voiding the clicks that match"],
+  watching: ["good", "Catching clicks that arrive late"],
+  done: ["good", "No more clicks can match"],
+  failed: ["bad", "Stopped before it was done"],
+  retracting: ["warn", "Withdrawing its voids"],
+  retracted: ["plain", "All its voids are withdrawn"],
+};
+
+/** @param {Visit} visit */
+export function rulesPage({ signal }) {
+  /** @type {Column<Api.Rule>[]} */
+  const columns = [
+    { title: "Rule", cell: (rule) => link(href(path`/rules/${rule.rule_id}`), `Rule ${rule.rule_id}`) },
+    { title: "State", cell: stateBadge },
+    {
+      title: "Voids",
+      kind: "text",
+      cell: (rule) => [criteriaWords(rule), h("div", { class: "muted note" }, rangeWords(rule))],
+    },
+    { title: "Reason", kind: "text", cell: (rule) => given(rule.reason) },
+    { title: "By", cell: (rule) => rule.created_by },
+    numberColumn("Clicks", (rule) => count(rule.voided_clicks)),
+    numberColumn(inCurrency("Their cost"), (rule) => money(rule.voided_cost_micros)),
+  ];
+  return [
+    heading("Fraud rules", {
+      about: "A rule voids many clicks at once, catches those that arrive late, and can be retracted whole.",
+      actions: may("fraud") && [
+        h("a", { class: "button", href: href("/clicks") }, "Void one click"),
+        h("a", { class: "button primary", href: href("/rules/new") }, "New rule"),
+      ],
+    }),
+    card(
+      "Newest first",
+      pagedTable(signal, { path: "/v1/rules", field: "rules", columns, whenEmpty: "No rule has been made yet." }),
+    ),
+  ];
+}
+
+/** @param {Visit} visit */
+export function rulePage({ values: [id], signal }) {
+  const retract = action(
+    "Retract this rule",
+    async () => {
+      if (
+        !(await confirmed(
+          "Retract the rule",
+          "Every click that it voided is charged again, unless another void stands. This can't be undone.",
+        ))
+      )
+        return;
+      await send("POST", path`/v1/rules/${id}/retract`);
+      go(location.hash);
+    },
+    "danger",
+  );
+
+  /** @param {Api.Rule} rule */
+  function render(rule) {
+    return [
+      rule.problem && notice(rule.state === "failed" ? "bad" : "warn", rule.problem),
+      tiles(
+        ["State", stateBadge(rule), STATES[rule.state][1]],
+        ["Clicks voided", count(rule.voided_clicks)],
+        [inCurrency("Their cost"), money(rule.voided_cost_micros)],
+      ),
+      card(
+        "Rule",
+        facts(
+          ["Voids", criteriaWords(rule)],
+          ["Event time", rangeWords(rule)],
+          ["Reason", given(rule.reason)],
+          ["Checked through", rule.checked_through && formatSecond(rule.checked_through)],
+          ["Made", `${formatSecond(rule.created_at)} by ${rule.created_by}`],
+          ["Retracted", rule.retracted_at && `${formatSecond(rule.retracted_at)} by ${rule.retracted_by}`],
+        ),
+        may("fraud") && !rule.retracted_at && retract,
+      ),
+    ];
+  }
+
+  return [
+    heading(`Rule ${id}`, { trail: [link(href("/rules"), "Fraud rules")] }),
+    loaded(
+      signal,
+      () => get(path`/v1/rules/${id}`, {}, signal),
+      render,
+      (rule) => (rule.state === "retracted" ? null : REFRESH_MS),
+    ),
+  ];
+}
+
+/** @param {Api.Rule} rule */
+function stateBadge({ state }) {
+  return badge(state, STATES[state][0]);
+}
+
+/** @param {Api.Criteria} rule */
+function criteriaWords({ source, advertiser_id: advertiser, ad_id: ad, max_clicks_per_minute: limit }) {
+  return [
+    "Clicks",
+    source && [" from the source ", given(source)],
+    ad && ` on ad ${ad}`,
+    advertiser && ` of advertiser ${advertiser}`,
+    limit != null && ` beyond ${count(limit)} per source and ad in a minute`,
+  ];
+}
+
+/** @param {Api.Criteria} rule */
+function rangeWords({ from, to }) {
+  return `${formatMinute(from)} to ${formatMinute(to)}`;
+}

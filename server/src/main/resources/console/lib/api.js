@@ -1,0 +1,116 @@
+// @ts-check
+import { withQuery } from "./address.js";
+import { h } from "./dom.js";
+import { parseExactly } from "./exact-json.js";
+
+/** Session storage ends with the tab, and unlike a cookie is never sent by itself. */
+const TOKEN_KEY = "clickledger.token";
+const MAX_PAGE = 10_000;
+/** A node that has stopped answering must not look like one that is still loading. */
+const READ_TIMEOUT_MS = 30_000;
+
+export class ApiError extends Error {
+  /**
+   * @param {number} status 0 if there was no answer
+   * @param {string} detail
+   */
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+
+  get isTemporary() {
+    return this.status === 0 || this.status === 429 || this.status >= 500;
+  }
+}
+
+export const token = {
+  get: () => sessionStorage.getItem(TOKEN_KEY),
+  set: (/** @type {string} */ secret) => sessionStorage.setItem(TOKEN_KEY, secret),
+  forget: () => sessionStorage.removeItem(TOKEN_KEY),
+};
+
+/**
+ * @param {string} path
+ * @param {Query} [query]
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<any>}
+ */
+export async function get(path, query, signal) {
+  const timeout = AbortSignal.timeout(READ_TIMEOUT_MS);
+  const body = await call(withQuery(path, query), { signal: signal ? AbortSignal.any([signal, timeout]) : timeout });
+  return parseExactly(await body.text());
+}
+
+/**
+ * A whole list: the first page, with the later pages' items added to it.
+ * @param {string} path
+ * @param {string} field
+ * @param {Query} query
+ * @param {AbortSignal} signal
+ * @returns {Promise<any>}
+ */
+export async function getAll(path, field, query, signal) {
+  const all = await get(path, { ...query, limit: MAX_PAGE }, signal);
+  while (all.next_cursor) {
+    const page = await get(path, { ...query, limit: MAX_PAGE, cursor: all.next_cursor }, signal);
+    all[field].push(...page[field]);
+    all.next_cursor = page.next_cursor;
+  }
+  return all;
+}
+
+/**
+ * @param {"POST" | "DELETE"} method
+ * @param {string} path
+ * @param {object} [value]
+ * @returns {Promise<any>}
+ */
+export async function send(method, path, value) {
+  const body = await call(path, { method, body: value && JSON.stringify(value) });
+  return parseExactly(await body.text());
+}
+
+/**
+ * Saves an answer as a file. A plain link can't do it, because the token goes only into a header.
+ * @param {string} path
+ * @param {Query} query
+ * @param {string} fileName
+ */
+export async function download(path, query, fileName) {
+  const url = URL.createObjectURL(await call(withQuery(path, query), {}));
+  h("a", { href: url, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(url), 60_000);
+}
+
+/**
+ * The whole body of a successful answer. One that was cut off is an error, so half a file is never saved.
+ * @param {string} url
+ * @param {RequestInit} request
+ */
+async function call(url, request) {
+  const headers = { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" };
+  let response, body;
+  try {
+    response = await fetch(url, { ...request, headers });
+    body = await response.blob();
+  } catch {
+    throw new ApiError(0, "The node did not answer.");
+  }
+  if (response.ok) return body;
+  if (response.status === 401) dispatchEvent(new Event("unauthorized"));
+  throw new ApiError(response.status, detailOf(await body.text()) ?? `The node answered ${response.status}.`);
+}
+
+/**
+ * @param {string} text a problem document, the answer to a write, or a proxy's own page
+ * @returns {string | undefined}
+ */
+function detailOf(text) {
+  try {
+    const answer = JSON.parse(text);
+    return answer.detail ?? answer.results?.[0]?.detail;
+  } catch {
+    return undefined;
+  }
+}
