@@ -1,11 +1,12 @@
 package clickledger.core.clicks;
 
 import clickledger.core.ledger.DeltaRows;
-import clickledger.core.model.AttemptRows;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.salting.OpenBatch;
 import clickledger.core.verdicts.Charge;
 import clickledger.core.verdicts.VoidChanges;
+import java.util.function.IntPredicate;
 
 /** Gives each change its window, kind and billing period at the shard's present stamp, and adds it to the batch. */
 final class Changes implements VoidChanges {
@@ -42,12 +43,16 @@ final class Changes implements VoidChanges {
         return cut;
     }
 
-    void clicked(AttemptRows row) {
-        boolean late = ClickRules.isLate(row.eventTimeMs(), stampMs);
-        tally.clicks++;
-        tally.late += late ? 1 : 0;
-        int kind = late ? DeltaRows.LATE : DeltaRows.ON_TIME;
-        add(row.advertiserId(), row.adId(), row.eventTimeMs(), kind, row.costMicros());
+    void clicked(AttemptColumns rows, IntPredicate isClick) {
+        for (int row = 0; row < rows.size(); row++) {
+            if (isClick.test(row)) {
+                boolean late = ClickRules.isLate(rows.eventTimeMs(row), stampMs);
+                tally.clicks++;
+                tally.late += late ? 1 : 0;
+                int kind = late ? DeltaRows.LATE : DeltaRows.ON_TIME;
+                add(rows.advertiserId(row), rows.adId(row), rows.eventTimeMs(row), kind, rows.costMicros(row));
+            }
+        }
     }
 
     @Override

@@ -7,6 +7,7 @@ import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
@@ -18,6 +19,7 @@ import clickledger.core.verdicts.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,7 @@ final class ClickMachine {
     private final Tally tally;
     private final Changes changes;
     private final Verdicts verdicts;
+    private final AttemptColumns rows = new AttemptColumns();
     private final ByteWriter statuses = new ByteWriter(64);
 
     private long batches;
@@ -57,7 +60,6 @@ final class ClickMachine {
     private long segmentOpenedMs;
     private int ticksSinceCheckpoint;
     private boolean cutSinceCheckpoint;
-    private boolean anyVoidWaiting;
 
     ClickMachine(
             ClusterSpec spec,
@@ -150,18 +152,21 @@ final class ClickMachine {
         return verdicts.story(clickId, stampMs());
     }
 
-    private byte[] applyAttempts(byte[] rows) {
+    private byte[] applyAttempts(byte[] packed) {
         statuses.truncate(0);
-        if (rows.length > 0) {
-            anyVoidWaiting = verdicts.anyWaiting(stampMs());
-            ids.appendAttempts(rows, 0, rows.length, stampMs(), this::decide);
+        for (AttemptRows cursor = new AttemptRows(packed); rows.fill(cursor); ) {
+            takePositions(rows.size());
+            int first = statuses.size();
+            ids.appendAttempts(rows, stampMs(), this::decide);
+            IntPredicate isClick = row -> statuses.array()[first + row] == ItemStatus.ACCEPTED.code();
+            changes.clicked(rows, isClick);
+            verdicts.addClicks(rows, isClick, stampMs());
         }
         return statuses.toArray();
     }
 
-    private Decision decide(AttemptRows row, @Nullable KnownClick known) {
-        takePosition();
-        ItemStatus validity = ClickRules.validity(row.eventTimeMs(), stampMs());
+    private Decision decide(int row, @Nullable KnownClick known) {
+        ItemStatus validity = ClickRules.validity(rows.eventTimeMs(row), stampMs());
         if (validity != ItemStatus.ACCEPTED) {
             statuses.writeByte(validity.code());
             tally.invalid++;
@@ -173,10 +178,6 @@ final class ClickMachine {
             return Decision.DUPLICATE;
         }
         statuses.writeByte(ItemStatus.ACCEPTED.code());
-        changes.clicked(row);
-        if (anyVoidWaiting) {
-            verdicts.addClick(row, stampMs());
-        }
         return Decision.CLICK;
     }
 
@@ -188,7 +189,7 @@ final class ClickMachine {
             Verdict verdict = group.verdicts().get(i);
             Charge named = lookedUp[i];
             ids.appendVerdict(verdict, stampMs());
-            codes[i] = verdicts.add(verdict, stampMs(), takePosition(), () -> clickOf(verdict, named))
+            codes[i] = verdicts.add(verdict, stampMs(), takePositions(1), () -> clickOf(verdict, named))
                     .code();
         }
         verdicts.commit(stampMs());
@@ -208,11 +209,12 @@ final class ClickMachine {
                 : new Charge(latest.advertiserId(), latest.adId(), latest.eventTimeMs(), latest.costMicros());
     }
 
-    private long takePosition() {
+    private long takePositions(int count) {
         if (batch.isFull()) {
             closeBatch();
         }
-        return position++;
+        position += count;
+        return position - count;
     }
 
     private void closeBatch() {

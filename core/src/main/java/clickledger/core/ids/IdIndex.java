@@ -2,7 +2,7 @@ package clickledger.core.ids;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.model.AttemptRows;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
@@ -36,18 +36,18 @@ public interface IdIndex extends AutoCloseable {
         /**
          * Returns {@code INVALID}, or else {@code DUPLICATE} exactly when {@code known} is not null.
          *
-         * @param row stands on the attempt; don't move it
+         * @param row the attempt's place in the columns
          * @param known the id's click, if the id had a valid attempt stamped at most the horizon earlier, inclusive.
          *     Earlier rows of the same batch count
          */
-        Decision decide(AttemptRows row, @Nullable KnownClick known);
+        Decision decide(int row, @Nullable KnownClick known);
     }
 
     /** The position that the next attempt or verdict gets. */
     long nextPosition();
 
-    /** Stores the packed {@link AttemptRows} from {@code offset} to {@code end} in the open segment, with decisions. */
-    void appendAttempts(byte[] rows, int offset, int end, long stampMs, Judge judge);
+    /** Stores the attempts in the open segment, with their decisions. */
+    void appendAttempts(AttemptColumns rows, long stampMs, Judge judge);
 
     void appendVerdict(Verdict verdict, long stampMs);
 

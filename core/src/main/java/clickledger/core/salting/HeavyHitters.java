@@ -81,19 +81,24 @@ public final class HeavyHitters {
         return new State(cells.clone(), votes);
     }
 
-    /** Returns the ad's lead in the cell, or 0 if another ad holds it. */
+    /**
+     * Returns the ad's lead in the cell, or 0 if another ad holds it. The holder gains a vote, and any other ad takes one
+     * away, or takes the cell if none is left. Which it is can't be predicted, so it is done with masks.
+     */
     private long vote(int cell, long advertiserId, long adId) {
         int at = cell * CELL_LONGS;
-        if (cells[at + AD] == adId && cells[at + ADVERTISER] == advertiserId) {
-            return ++cells[at + LEAD];
-        }
-        if (cells[at + LEAD] > 0) {
-            cells[at + LEAD]--;
-            return 0;
-        }
-        cells[at + ADVERTISER] = advertiserId;
-        cells[at + AD] = adId;
-        cells[at + LEAD] = 1;
-        return 1;
+        long lead = cells[at + LEAD];
+        long otherAdvertiser = cells[at + ADVERTISER] ^ advertiserId;
+        long otherAd = cells[at + AD] ^ adId;
+        long holds = ifZero(otherAdvertiser | otherAd) | ifZero(lead);
+        cells[at + ADVERTISER] ^= otherAdvertiser & holds;
+        cells[at + AD] ^= otherAd & holds;
+        cells[at + LEAD] = lead - 1 + (2 & holds);
+        return (lead + 1) & holds;
+    }
+
+    /** All ones for zero, and zero for any other value. */
+    private static long ifZero(long value) {
+        return (~value & (value - 1)) >> (Long.SIZE - 1);
     }
 }

@@ -50,7 +50,7 @@ public final class OpenBatch {
         }
     }
 
-    /** Whether to close the batch before the next attempt or verdict. */
+    /** Whether to close the batch now. A few thousand more changes would still fit. */
     public boolean isFull() {
         return full;
     }

@@ -44,6 +44,9 @@ final class VerdictHistory {
     /** The first verdicts, for the click's story. */
     final List<StoredVerdict> told = new ArrayList<>();
 
+    /** {@link #waitingSinceMs} as the store last heard it. */
+    long storedWaitingSinceMs = VerdictStore.NOT_WAITING;
+
     ItemStatus addVoid(String verdictId, long stampMs, Supplier<@Nullable Charge> click, VoidChanges changes) {
         Key key = keys.computeIfAbsent(verdictId, _ -> new Key());
         boolean duplicate = inReach(key.lastVoidMs, stampMs);

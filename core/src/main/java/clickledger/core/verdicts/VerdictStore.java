@@ -27,8 +27,11 @@ public interface VerdictStore {
 
     byte @Nullable [] get(String clickId);
 
-    /** {@code waitingSinceMs} is the stamp of the id's latest waiting void. */
-    void put(String clickId, byte[] value, long stampMs, long waitingSinceMs);
+    /**
+     * @param waitedSinceMs the {@code waitingSinceMs} of the value that this one replaces
+     * @param waitingSinceMs the stamp of the id's latest waiting void
+     */
+    void put(String clickId, byte[] value, long stampMs, long waitedSinceMs, long waitingSinceMs);
 
     /** Whether any void may be waiting at this stamp. If not, no click need ask {@link #mayBeWaiting}. */
     boolean anyWaiting(long stampMs);

@@ -2,12 +2,13 @@ package clickledger.core.verdicts;
 
 import clickledger.core.clicks.ClickStory.StoredVerdict;
 import clickledger.core.clicks.ItemStatus;
-import clickledger.core.model.AttemptRows;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.Verdict;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,20 +45,14 @@ public final class Verdicts {
         changed = new LinkedHashMap<>();
     }
 
-    public boolean anyWaiting(long stampMs) {
-        return store.anyWaiting(stampMs);
-    }
-
-    /** Lets any voids that wait for this new click take effect. */
-    public void addClick(AttemptRows row, long stampMs) {
-        if (!store.mayBeWaiting(row.array(), row.start())) {
-            return;
-        }
-        String clickId = ClickIds.unpack(row.array(), row.start());
-        VerdictHistory history = load(clickId, stampMs);
-        Charge click = new Charge(row.advertiserId(), row.adId(), row.eventTimeMs(), row.costMicros());
-        if (history.addClick(click, stampMs, changes)) {
-            put(clickId, history, stampMs);
+    /** Lets any voids that wait for these new clicks take effect. */
+    public void addClicks(AttemptColumns rows, IntPredicate isClick, long stampMs) {
+        if (store.anyWaiting(stampMs)) {
+            for (int row = 0; row < rows.size(); row++) {
+                if (store.mayBeWaiting(rows.array(), rows.start(row)) && isClick.test(row)) {
+                    addClick(rows, row, stampMs);
+                }
+            }
         }
     }
 
@@ -66,11 +61,22 @@ public final class Verdicts {
         return new Story(List.copyOf(history.told), List.copyOf(history.standing.keySet()));
     }
 
+    private void addClick(AttemptColumns rows, int row, long stampMs) {
+        String clickId = ClickIds.unpack(rows.array(), rows.start(row));
+        VerdictHistory history = load(clickId, stampMs);
+        Charge click = new Charge(rows.advertiserId(row), rows.adId(row), rows.eventTimeMs(row), rows.costMicros(row));
+        if (history.addClick(click, stampMs, changes)) {
+            put(clickId, history, stampMs);
+        }
+    }
+
     private VerdictHistory load(String clickId, long stampMs) {
-        return HistoryCodec.decode(clickId, store.get(clickId), stampMs);
+        VerdictHistory history = HistoryCodec.decode(clickId, store.get(clickId), stampMs);
+        history.storedWaitingSinceMs = history.waitingSinceMs();
+        return history;
     }
 
     private void put(String clickId, VerdictHistory history, long stampMs) {
-        store.put(clickId, HistoryCodec.encode(history, stampMs), stampMs, history.waitingSinceMs());
+        store.put(clickId, HistoryCodec.encode(history, stampMs), stampMs, history.storedWaitingSinceMs, history.waitingSinceMs());
     }
 }

@@ -45,10 +45,9 @@ final class CuckooTable {
         memory = (arena == null ? Arena.ofAuto() : arena).allocate(bytes, Line.BYTES);
     }
 
-    /** Reads the hash's lines. The result means nothing. */
-    int touch(long hash) {
+    void locate(long hash, Prefetch into, int index) {
         long first = firstLine(hash);
-        return Line.count(memory, first) + Line.count(memory, otherLine(first, fingerprint(hash)));
+        into.set(index, memory, first, otherLine(first, fingerprint(hash)));
     }
 
     /** Adds the segments before {@code endSegment} that may hold the hash. Some may be added twice. */

@@ -13,15 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class FingerprintTable {
     static final int DEFAULT_MAX_PART_LINES = 12 * 1024;
 
-    private static final int MIN_LINES = 16;
+    private static final int MIN_LINES = PartSize.MIN_LINES;
     private static final int MAX_DEPTH = 16;
-    private static final double GROWTH = 1.3;
 
-    // Loads, as shares of all entries: when room is needed, the most that a sweep and a build may leave, and the least.
+    // Loads, as shares of all entries: when room is needed, the most that a sweep may leave, and the most beside a spill.
     private static final double FULL_LOAD = 0.96;
     private static final double SWEPT_LOAD = 0.92;
-    private static final double BUILT_LOAD = 0.90;
-    private static final double SPARSE_LOAD = 0.55;
+    private static final double FRESH_LOAD = 0.55;
 
     // Tags in use: the most after a build, and where upkeep acts, well before they run out.
     private static final int BUILT_GROUPS = 800;
@@ -36,13 +34,15 @@ final class FingerprintTable {
         final HashRange range;
         final CuckooTable table;
         final int capacity;
+        final double leastLoad;
 
         @Nullable
         CuckooTable spilled;
 
         long spillEnd;
 
-        Part(HashRange range, CuckooTable table) {
+        Part(HashRange range, CuckooTable table, double leastLoad) {
+            this.leastLoad = leastLoad;
             this.range = range;
             this.table = table;
             capacity = entries(table.lines(), FULL_LOAD);
@@ -57,6 +57,8 @@ final class FingerprintTable {
     private final FileStore store;
     private final long budgetBytes;
     private final int maxPartLines;
+    private final long roomyBytes;
+    private final Prefetch prefetch = new Prefetch();
 
     /** Indexed by the top {@link #depth} bits of a hash. A part of lesser depth fills several places. */
     private Part[] parts = new Part[1];
@@ -66,7 +68,8 @@ final class FingerprintTable {
     private long spills;
     private int upkeepIndex;
 
-    FingerprintTable(Segments segments, FileStore store, long budgetBytes, int maxPartLines) {
+    FingerprintTable(Segments segments, FileStore store, long budgetBytes, int maxPartLines, long roomyBytes) {
+        this.roomyBytes = roomyBytes;
         this.segments = segments;
         this.store = store;
         this.budgetBytes = budgetBytes;
@@ -79,13 +82,12 @@ final class FingerprintTable {
         }
     }
 
-    /** Reads the hashes' lines in one short loop, so that their cache misses overlap. The result means nothing. */
+    /** Reads the hashes' lines, so that their cache misses overlap. The result means nothing. */
     long touch(long[] hashes, int count) {
-        long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += partOf(hashes[i]).table.touch(hashes[i]);
+            partOf(hashes[i]).table.locate(hashes[i], prefetch, i);
         }
-        return sum;
+        return prefetch.read(count);
     }
 
     /** Gives the rolled segments that may hold the hash, in any order. Some may be expired or given twice. */
@@ -134,7 +136,7 @@ final class FingerprintTable {
         if (expired >= Math.min(EXPIRED_GROUPS, live) || (part.spilled != null && isSpillExpired(part))) {
             sweep(part);
         }
-        boolean sparse = part.spilled == null && part.table.lines() > 4 * MIN_LINES && !isOver(part, SPARSE_LOAD);
+        boolean sparse = part.spilled == null && part.table.lines() > 4 * MIN_LINES && !isOver(part, part.leastLoad);
         boolean coarse = part.table.groupBits() > groupBits(segments.firstLive(), open) + 1;
         if (sparse || coarse || live > CROWDED_GROUPS) {
             rebuild(part);
@@ -179,7 +181,8 @@ final class FingerprintTable {
     }
 
     private void build(HashRange range, long expectedIds) {
-        int lines = linesFor(range, expectedIds);
+        PartSize size = PartSize.of(range, expectedIds, roomyBytes);
+        int lines = size.lines();
         if (lines > maxPartLines && range.depth() < MAX_DEPTH) {
             build(range.half(0), expectedIds / 2);
             build(range.half(1), expectedIds / 2);
@@ -194,12 +197,12 @@ final class FingerprintTable {
             build(range, table.size() + table.size() / 8);
         } else if (spill) {
             table.spill(store, Formats.spillName(spills++));
-            Part part = new Part(range, fillFromOpen(range, lines / SPILLED_SHARE));
+            Part part = new Part(range, fillFromOpen(range, lines / SPILLED_SHARE), size.leastLoad());
             part.spilled = table;
             part.spillEnd = open;
             install(part);
         } else {
-            install(new Part(range, table));
+            install(new Part(range, table, size.leastLoad()));
         }
     }
 
@@ -207,7 +210,7 @@ final class FingerprintTable {
         long open = segments.open().number();
         for (int lines = Math.max(MIN_LINES, leastLines); ; lines *= 2) {
             CuckooTable table = fill(range, lines, open, open);
-            if (table.size() <= entries(lines, SPARSE_LOAD)) {
+            if (table.size() <= entries(lines, FRESH_LOAD)) {
                 return table;
             }
             table.free();
@@ -254,19 +257,6 @@ final class FingerprintTable {
             parts[i] = part;
         }
         memoryBytes += part.table.memoryBytes();
-    }
-
-    /**
-     * Parts fill at the same pace. So each takes its sizes from a ladder of its own, offset by its place among the
-     * hashes; they then grow one after another, and the mean load stays level.
-     */
-    private static int linesFor(HashRange range, long ids) {
-        double offset = Integer.toUnsignedLong(Integer.reverse(range.prefix())) / 0x1p32;
-        double lines = MIN_LINES * StrictMath.pow(GROWTH, offset);
-        while (lines * Line.ENTRIES * BUILT_LOAD < ids) {
-            lines *= GROWTH;
-        }
-        return (int) lines;
     }
 
     private static int groupBits(long firstSegment, long lastSegment) {

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickIds;
 import clickledger.core.model.Verdict;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class RowWriter {
 
     private final ByteWriter bytes;
     private final SourceDictionary sources = new SourceDictionary();
+    private final int[] sourceNumbers = new int[AttemptColumns.CAPACITY];
     private int[] groupOffsets = new int[4];
     private int rows;
     private long lastStampMs;
@@ -42,27 +45,36 @@ final class RowWriter {
         bytes = new ByteWriter(expectedBytes);
     }
 
+    /** Numbers the sources of the attempts that are written next. */
+    void numberSources(AttemptColumns attempts) {
+        for (int row = 0; row < attempts.size(); row++) {
+            int end = attempts.end(row);
+            sourceNumbers[row] = attempts.sourceLength(row) == AttemptRows.NO_SOURCE
+                    ? SourceDictionary.ABSENT
+                    : sources.numberOf(attempts.array(), end - attempts.sourceLength(row), end);
+        }
+    }
+
     /**
      * @param click the click that a duplicate repeats
      * @param segmentsBack how far back a duplicate's previous valid attempt lies
      */
-    void attempt(AttemptRows row, long stampMs, Decision decision, @Nullable KnownClick click, int segmentsBack) {
-        int sourceStart = row.end() - row.sourceLength();
-        int source = SourceDictionary.ABSENT;
+    void attempt(AttemptColumns attempts, int row, long stampMs, Decision decision, @Nullable KnownClick click, int segmentsBack) {
+        byte[] packed = attempts.array();
+        int sourceLength = attempts.sourceLength(row);
         int flags = kindOf(decision);
-        if (row.sourceLength() != AttemptRows.NO_SOURCE) {
-            source = sources.numberOf(row.array(), sourceStart, row.end());
-            flags |= source == SourceDictionary.ABSENT ? INLINE_SOURCE : NUMBERED_SOURCE;
+        if (sourceLength != AttemptRows.NO_SOURCE) {
+            flags |= sourceNumbers[row] == SourceDictionary.ABSENT ? INLINE_SOURCE : NUMBERED_SOURCE;
         }
-        boolean differs = click != null && differs(row, click);
+        boolean differs = click != null && differs(attempts, row, click);
         startRow(differs ? flags | HAS_CLICK_FIELDS : flags, stampMs);
-        bytes.write(row.array(), row.start(), row.idLength());
-        fields(row.advertiserId(), row.adId(), stampMs - row.eventTimeMs(), row.costMicros());
+        bytes.write(packed, attempts.start(row), ClickIds.packedLength(packed, attempts.start(row)));
+        fields(attempts.advertiserId(row), attempts.adId(row), stampMs - attempts.eventTimeMs(row), attempts.costMicros(row));
         if ((flags & NUMBERED_SOURCE) != 0) {
-            bytes.writeUnsigned(source);
+            bytes.writeUnsigned(sourceNumbers[row]);
         } else if ((flags & INLINE_SOURCE) != 0) {
-            bytes.writeUnsigned(row.sourceLength());
-            bytes.write(row.array(), sourceStart, row.sourceLength());
+            bytes.writeUnsigned(sourceLength);
+            bytes.write(packed, attempts.end(row) - sourceLength, sourceLength);
         }
         if (click != null) {
             bytes.writeUnsigned(stampMs - click.stampMs());
@@ -120,11 +132,11 @@ final class RowWriter {
         };
     }
 
-    private static boolean differs(AttemptRows row, KnownClick click) {
-        return row.advertiserId() != click.advertiserId()
-                || row.adId() != click.adId()
-                || row.eventTimeMs() != click.eventTimeMs()
-                || row.costMicros() != click.costMicros();
+    private static boolean differs(AttemptColumns attempts, int row, KnownClick click) {
+        return attempts.advertiserId(row) != click.advertiserId()
+                || attempts.adId(row) != click.adId()
+                || attempts.eventTimeMs(row) != click.eventTimeMs()
+                || attempts.costMicros(row) != click.costMicros();
     }
 
     private void startRow(int flags, long stampMs) {

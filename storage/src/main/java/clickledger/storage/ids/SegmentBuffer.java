@@ -3,7 +3,7 @@ package clickledger.storage.ids;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.SegmentInfo;
-import clickledger.core.model.AttemptRows;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.Verdict;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +55,11 @@ final class SegmentBuffer {
         return new SegmentBuffer(number + 1, nextPosition(), rows() + rows() / 16, ids, bytes + bytes / 16);
     }
 
+    /** Call it before appending these attempts, all of them and in order. */
+    void prepare(AttemptColumns attempts) {
+        rows.numberSources(attempts);
+    }
+
     /** Reads where the hashes will be looked up, so that their cache misses overlap. The result means nothing. */
     long touch(long[] hashes, int count) {
         long sum = 0;
@@ -87,7 +92,8 @@ final class SegmentBuffer {
      * @param segmentsBack how far back a duplicate's previous valid attempt lies, and 0 for any other attempt
      */
     void appendAttempt(
-            AttemptRows row,
+            AttemptColumns attempts,
+            int row,
             long hash,
             int slot,
             long stampMs,
@@ -95,7 +101,7 @@ final class SegmentBuffer {
             @Nullable KnownClick click,
             int segmentsBack) {
         int index = mark(hash | RowWriter.kindOf(decision), stampMs);
-        rows.attempt(row, stampMs, decision, click, segmentsBack);
+        rows.attempt(attempts, row, stampMs, decision, click, segmentsBack);
         if (decision == Decision.INVALID) {
             return;
         }

@@ -6,6 +6,7 @@ import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
@@ -38,18 +39,21 @@ final class SegmentReplay implements RawSegment.Visitor {
     }
 
     void appendTo(IdIndex index) {
+        AttemptColumns rows = new AttemptColumns();
         int nextVerdict = 0;
         for (int i = 0; i < runs.size(); i++) {
             Run run = runs.get(i);
             nextVerdict = appendVerdicts(index, nextVerdict, run.position());
             int end = i + 1 < runs.size() ? runs.get(i + 1).offset() : attempts.size();
             index.expire(run.stampMs());
-            index.appendAttempts(attempts.array(), run.offset(), end, run.stampMs(), (row, known) -> {
-                if (ClickRules.validity(row.eventTimeMs(), run.stampMs()) != ItemStatus.ACCEPTED) {
-                    return Decision.INVALID;
-                }
-                return known == null ? Decision.CLICK : Decision.DUPLICATE;
-            });
+            for (AttemptRows cursor = new AttemptRows(attempts.array(), run.offset(), end); rows.fill(cursor); ) {
+                index.appendAttempts(rows, run.stampMs(), (row, known) -> {
+                    if (ClickRules.validity(rows.eventTimeMs(row), run.stampMs()) != ItemStatus.ACCEPTED) {
+                        return Decision.INVALID;
+                    }
+                    return known == null ? Decision.CLICK : Decision.DUPLICATE;
+                });
+            }
         }
         appendVerdicts(index, nextVerdict, Long.MAX_VALUE);
     }

@@ -10,7 +10,7 @@ import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.model.AttemptRows;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
@@ -28,18 +28,18 @@ public final class SegmentedIdIndex implements IdIndex {
 
     private static final int MAX_SEGMENT_BYTES = 48 << 20;
 
-    /** How many rows' cache lines are fetched together. */
-    private static final int PROBE_ROWS = 64;
+    /** Up to this size the table grows in large steps, and may be three quarters empty. */
+    static final long ROOMY_TABLE_BYTES = 256 << 20;
 
     /** How an index is set up. Tests vary what users can't. */
-    record Settings(int segmentRows, long memoryBudgetBytes, IdHash hash, int maxPartLines) {}
+    record Settings(int segmentRows, long memoryBudgetBytes, IdHash hash, int maxPartLines, long roomyTableBytes) {}
 
     private final int segmentRows;
     private final IdHash hash;
     private final ArchivedRows archive;
     private final Segments segments;
     private final FingerprintTable table;
-    private final long[] hashes = new long[PROBE_ROWS];
+    private final long[] hashes = new long[AttemptColumns.CAPACITY];
     private final LongList candidates = new LongList();
 
     /** How many segments back {@link #findInRolled} last found an id. */
@@ -60,7 +60,7 @@ public final class SegmentedIdIndex implements IdIndex {
         long bufferBudgetBytes = settings.memoryBudgetBytes() / 8;
         segments = new Segments(files, archive, state, bufferBudgetBytes);
         table = new FingerprintTable(
-                segments, files, settings.memoryBudgetBytes() - bufferBudgetBytes, settings.maxPartLines());
+                segments, files, settings.memoryBudgetBytes() - bufferBudgetBytes, settings.maxPartLines(), settings.roomyTableBytes());
     }
 
     /**
@@ -89,7 +89,7 @@ public final class SegmentedIdIndex implements IdIndex {
                     spec.segmentRows(),
                     memoryBudgetBytes,
                     new IdHash(spec.hashKey()),
-                    FingerprintTable.DEFAULT_MAX_PART_LINES);
+                    FingerprintTable.DEFAULT_MAX_PART_LINES, Math.min(ROOMY_TABLE_BYTES, memoryBudgetBytes / 2));
         }
     }
 
@@ -99,15 +99,14 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
-    public void appendAttempts(byte[] rows, int offset, int end, long stampMs, Judge judge) {
-        AttemptRows ahead = new AttemptRows(rows, offset, end);
-        AttemptRows row = new AttemptRows(rows, offset, end);
-        for (int count = hashAhead(ahead); count > 0; count = hashAhead(ahead)) {
-            touched = table.touch(hashes, count) + segments.open().touch(hashes, count);
-            for (int i = 0; i < count; i++) {
-                row.next();
-                append(row, hashes[i], stampMs, judge);
-            }
+    public void appendAttempts(AttemptColumns rows, long stampMs, Judge judge) {
+        for (int row = 0; row < rows.size(); row++) {
+            hashes[row] = hash.of(rows.array(), rows.start(row));
+        }
+        segments.open().prepare(rows);
+        touched = table.touch(hashes, rows.size()) + segments.open().touch(hashes, rows.size());
+        for (int row = 0; row < rows.size(); row++) {
+            append(rows, row, stampMs, judge);
         }
         table.upkeep();
     }
@@ -191,30 +190,23 @@ public final class SegmentedIdIndex implements IdIndex {
         return table.memoryBytes();
     }
 
-    private int hashAhead(AttemptRows ahead) {
-        int count = 0;
-        while (count < PROBE_ROWS && ahead.next()) {
-            hashes[count++] = hash.of(ahead.array(), ahead.start());
-        }
-        return count;
-    }
-
-    private void append(AttemptRows row, long idHash, long stampMs, Judge judge) {
+    private void append(AttemptColumns rows, int row, long stampMs, Judge judge) {
         SegmentBuffer open = segments.open();
-        int slot = open.slotOf(idHash, row.array(), row.start());
+        long idHash = hashes[row];
+        int slot = open.slotOf(idHash, rows.array(), rows.start(row));
         KnownClick inOpen = open.clickAt(slot);
         KnownClick known =
-                withinHorizon(inOpen != null ? inOpen : findInRolled(idHash, row.array(), row.start()), stampMs);
+                withinHorizon(inOpen != null ? inOpen : findInRolled(idHash, rows.array(), rows.start(row)), stampMs);
         Decision decision = judge.decide(row, known);
         if (decision == Decision.INVALID) {
-            open.appendAttempt(row, idHash, slot, stampMs, decision, null, 0);
+            open.appendAttempt(rows, row, idHash, slot, stampMs, decision, null, 0);
             return;
         }
         if ((decision == Decision.DUPLICATE) != (known != null)) {
             throw new IllegalStateException("an attempt was judged " + decision + " although its click is " + known);
         }
         int segmentsBack = known != null && inOpen == null ? foundSegmentsBack : 0;
-        open.appendAttempt(row, idHash, slot, stampMs, decision, known, segmentsBack);
+        open.appendAttempt(rows, row, idHash, slot, stampMs, decision, known, segmentsBack);
         if (inOpen == null) {
             table.add(idHash, segmentsBack);
         }

@@ -93,7 +93,7 @@ public final class RunVerdictStore implements VerdictStore {
     }
 
     @Override
-    public void put(String clickId, byte[] value, long stampMs, long waitingSinceMs) {
+    public void put(String clickId, byte[] value, long stampMs, long waitedSinceMs, long waitingSinceMs) {
         byte[] packedId = ClickIds.pack(clickId);
         long hash = hasher.hashBytesToLong(packedId);
         Generation open = generations.getLast();
@@ -103,6 +103,10 @@ public final class RunVerdictStore implements VerdictStore {
         open.newestMs = stampMs;
         Item replaced = open.items.put(clickId, new Item(hash, packedId, waitingSinceMs, value));
         open.bytes += value.length + (replaced == null ? ITEM_OVERHEAD_BYTES : -replaced.value().length);
+        // An older wait may not have been loaded at a restart, and removing it could then take another id's fingerprint.
+        if (waitedSinceMs != NOT_WAITING && stampMs - waitedSinceMs <= ClickRules.VOID_WAIT_MS) {
+            waiting.remove(WaitingIds.fingerprint(hash), waitedSinceMs);
+        }
         if (waitingSinceMs != NOT_WAITING) {
             waiting.add(WaitingIds.fingerprint(hash), waitingSinceMs);
         }

@@ -14,7 +14,9 @@ import clickledger.core.ids.SegmentInfo;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickIds;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,7 +47,7 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     static SegmentedIdIndex.Settings settings(int segmentRows, long budgetBytes) {
-        return new SegmentedIdIndex.Settings(segmentRows, budgetBytes, new IdHash(7), 128);
+        return new SegmentedIdIndex.Settings(segmentRows, budgetBytes, new IdHash(7), 128, 0);
     }
 
     Attempt attempt(String id) {
@@ -61,14 +63,16 @@ final class CheckedIndex implements AutoCloseable {
         assertEquals(log.size(), index.nextPosition());
         List<Decision> decisions = new ArrayList<>();
         Iterator<Attempt> expected = attempts.iterator();
-        byte[] rows = AttemptRows.pack(attempts);
-        index.appendAttempts(rows, 0, rows.length, nowMs, (row, click) -> {
-            Attempt attempt = expected.next();
-            assertEquals(attempt, row.toAttempt());
-            assertEquals(expectedClick(attempt.clickId()), click, attempt.clickId());
-            decisions.add(apply(attempt, click));
-            return decisions.getLast();
-        });
+        AttemptColumns rows = new AttemptColumns();
+        for (AttemptRows cursor = new AttemptRows(AttemptRows.pack(attempts)); rows.fill(cursor); ) {
+            index.appendAttempts(rows, nowMs, (row, click) -> {
+                Attempt attempt = expected.next();
+                assertEquals(attempt.clickId(), ClickIds.unpack(rows.array(), rows.start(row)));
+                assertEquals(expectedClick(attempt.clickId()), click, attempt.clickId());
+                decisions.add(apply(attempt, click));
+                return decisions.getLast();
+            });
+        }
         assertEquals(attempts.size(), decisions.size());
         if (index.openIsFull()) {
             roll();

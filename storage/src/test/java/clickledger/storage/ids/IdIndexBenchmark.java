@@ -6,6 +6,9 @@ import clickledger.core.ids.IdCheckpoint;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.FileRef;
+import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickIds;
 import clickledger.storage.disk.DiskFileStore;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -62,6 +65,7 @@ final class IdIndexBenchmark {
             new BenchmarkTraffic(BenchmarkTraffic.Shape.valueOf(System.getProperty("shape", "UUID")), HORIZON_IDS);
     private SegmentedIdIndex index;
     private Future<IdCheckpoint> writing = CompletableFuture.completedFuture(null);
+    private final AttemptColumns rows = new AttemptColumns();
     private int judged;
 
     private final LongList batchNs = new LongList();
@@ -114,7 +118,7 @@ final class IdIndexBenchmark {
 
     private SegmentedIdIndex open(byte[] state) {
         var settings = new SegmentedIdIndex.Settings(
-                1_000_000, BUDGET_BYTES, new IdHash(1), FingerprintTable.DEFAULT_MAX_PART_LINES);
+                1_000_000, BUDGET_BYTES, new IdHash(1), FingerprintTable.DEFAULT_MAX_PART_LINES, Math.min(SegmentedIdIndex.ROOMY_TABLE_BYTES, BUDGET_BYTES / 2));
         return new SegmentedIdIndex(settings, files, new CompleteArchive(), state);
     }
 
@@ -127,11 +131,13 @@ final class IdIndexBenchmark {
         index.expire(traffic.stampMs());
         IdIndex.Judge judge = (row, known) -> {
             if (traffic.isRetry(judged++) != (known != null)) {
-                throw new AssertionError("wrong answer for " + row.toAttempt());
+                throw new AssertionError("wrong answer for " + ClickIds.unpack(rows.array(), rows.start(row)));
             }
             return known == null ? Decision.CLICK : Decision.DUPLICATE;
         };
-        index.appendAttempts(traffic.rows().array(), 0, traffic.rows().size(), traffic.stampMs(), judge);
+        for (AttemptRows cursor = new AttemptRows(traffic.rows().array(), 0, traffic.rows().size()); rows.fill(cursor); ) {
+            index.appendAttempts(rows, traffic.stampMs(), judge);
+        }
         if (index.openIsFull()) {
             roll();
         }

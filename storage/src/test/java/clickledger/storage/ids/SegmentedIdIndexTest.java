@@ -146,7 +146,7 @@ class SegmentedIdIndexTest {
     @Test
     void aSmallBudgetSpillsTheTableAndSurvivesDamageToTheSpill() {
         checked.close();
-        checked = new CheckedIndex(new SegmentedIdIndex.Settings(5000, 100_000, new IdHash(7), 1024));
+        checked = new CheckedIndex(new SegmentedIdIndex.Settings(5000, 100_000, new IdHash(7), 1024, 0));
         for (int segment = 0; segment < 30; segment++) {
             appendNew(5000);
         }

@@ -41,7 +41,7 @@ class RunVerdictStoreTest {
                 String clickId = "c" + random.nextInt(2000);
                 byte[] value = new byte[random.nextInt(random.nextInt(20) == 0 ? 3000 : 80)];
                 random.nextBytes(value);
-                store.put(clickId, value, nowMs, NOT_WAITING);
+                store.put(clickId, value, nowMs, NOT_WAITING, NOT_WAITING);
                 expected.put(clickId, value);
             }
             checkpoint();
@@ -58,9 +58,9 @@ class RunVerdictStoreTest {
 
     @Test
     void aFlushHoldsNothingThatWasPutAfterItsFreeze() {
-        store.put("c1", new byte[] {1}, nowMs, NOT_WAITING);
+        store.put("c1", new byte[] {1}, nowMs, NOT_WAITING, NOT_WAITING);
         long generation = store.freeze();
-        store.put("c1", new byte[] {2}, nowMs, NOT_WAITING);
+        store.put("c1", new byte[] {2}, nowMs, NOT_WAITING, NOT_WAITING);
         store.freeze();
         save(generation);
         assertThat(store.get("c1")).containsExactly(2);
@@ -71,7 +71,7 @@ class RunVerdictStoreTest {
     @Test
     void filesStayFewAsMonthsPass() {
         for (int day = 0; day < 200; day++, nowMs += DAY_MS) {
-            store.put("c" + day, new byte[] {1}, nowMs, NOT_WAITING);
+            store.put("c" + day, new byte[] {1}, nowMs, NOT_WAITING, NOT_WAITING);
             checkpoint();
             assertThat(store.get("c" + Math.max(0, day - RETENTION_MS / DAY_MS)))
                     .isNotNull();
@@ -83,9 +83,9 @@ class RunVerdictStoreTest {
     @Test
     void waitingIdsAreRememberedThroughMergesAndRestartsAndThenForgotten() {
         long sinceMs = nowMs;
-        store.put("waits", new byte[0], nowMs, sinceMs);
+        store.put("waits", new byte[0], nowMs, NOT_WAITING, sinceMs);
         for (int generation = 0; generation < 6; generation++, nowMs += DAY_MS / 6) {
-            store.put("c" + generation, new byte[0], nowMs, NOT_WAITING);
+            store.put("c" + generation, new byte[0], nowMs, NOT_WAITING, NOT_WAITING);
             checkpoint();
         }
         restart();
@@ -93,6 +93,27 @@ class RunVerdictStoreTest {
         assertThat(store.mayBeWaiting(ClickIds.pack("waits"), 0)).isTrue();
         assertThat(store.mayBeWaiting(ClickIds.pack("c1"), 0)).isFalse();
         assertThat(store.anyWaiting(sinceMs + 2 * DAY_MS)).isFalse();
+    }
+
+    @Test
+    void anIdStopsWaitingWithoutTakingAnotherWithTheSameFingerprint() {
+        Hasher64 hasher = Hashing.komihash5_0(KEY);
+        Map<Integer, String> seen = new HashMap<>();
+        String second = "";
+        String first = null;
+        for (int i = 0; first == null; i++) {
+            second = "c" + i;
+            first = seen.put(WaitingIds.fingerprint(hasher.hashBytesToLong(ClickIds.pack(second))), second);
+        }
+        store.put(first, new byte[0], nowMs, NOT_WAITING, nowMs);
+        store.put(second, new byte[0], nowMs, NOT_WAITING, nowMs);
+
+        store.put(first, new byte[0], nowMs + DAY_MS, nowMs, NOT_WAITING);
+        assertThat(store.anyWaiting(nowMs + DAY_MS)).isTrue();
+        assertThat(store.mayBeWaiting(ClickIds.pack(second), 0)).isTrue();
+
+        store.put(second, new byte[0], nowMs + DAY_MS, nowMs, NOT_WAITING);
+        assertThat(store.anyWaiting(nowMs + DAY_MS)).isFalse();
     }
 
     @Test
@@ -113,7 +134,7 @@ class RunVerdictStoreTest {
 
     @Test
     void aFlippedBitIsDamageAndNeverAnAnswer() {
-        store.put("c1", "value".getBytes(US_ASCII), nowMs, NOT_WAITING);
+        store.put("c1", "value".getBytes(US_ASCII), nowMs, NOT_WAITING, NOT_WAITING);
         checkpoint();
         files.bytes(files.list().getFirst())[8] ^= 1;
         assertThatThrownBy(() -> store.get("c1")).isInstanceOf(DamagedFileException.class);
