@@ -31,9 +31,11 @@ day 59 is retracted then, the click must stay void. Expiring verdicts one by one
 
 A lookup per click would cost more than the dedupe itself. Instead each replica keeps 32-bit fingerprints of the ids for which
 a void began to wait today or yesterday. While both sets are empty, a click checks one boolean; otherwise, one hash and two
-probes. Fingerprints leave only with their day, since two ids may share one. A Bloom filter of fixed size was considered:
+probes. At first fingerprints left only with their day, since two ids may share one. But in the
+generator's traffic many voids come a moment before their click, so the sets grew, and probing them cost 50 ns a click.
+Now fingerprints are counted, and leave when the wait ends. A Bloom filter of fixed size was considered:
 it bounds memory, but a large one is wasted on every quiet shard and a small one fails just when it is needed. The sets take
-5 to 11 bytes per waiting void, for up to two days, and nothing else bounds them.
+16 to 32 bytes per waiting void, for up to two days, and nothing else bounds them.
 
 ## Voids on clicks older than the horizon
 

@@ -73,11 +73,13 @@ final class Days {
                 .flatMap(day -> segments(day).stream());
     }
 
+    static List<ArchivedSegment> read(FileStore store, Day day) {
+        return Wire.decode(CheckpointPart.read(store, day.part()).state(), Lines.class)
+                .segments();
+    }
+
     private List<ArchivedSegment> segments(Day day) {
-        List<ArchivedSegment> segments = cache.computeIfAbsent(
-                day.period(),
-                _ -> Wire.decode(CheckpointPart.read(store, day.part()).state(), Lines.class)
-                        .segments());
+        List<ArchivedSegment> segments = cache.computeIfAbsent(day.period(), _ -> read(store, day));
         if (cache.size() > CACHED_DAYS) {
             cache.pollFirstEntry();
         }

@@ -5,6 +5,7 @@ import clickledger.core.ids.RawSegment;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +23,13 @@ public final class SoundCopies implements ArchivedRows {
         this.format = format;
         Set<String> sound = new HashSet<>(store.list());
         lost.forEach(file -> sound.remove(file.name()));
-        for (ArchivedSegment segment : state.listed()) {
+        List<ArchivedSegment> listed = new ArrayList<>(state.listed());
+        for (ArchiveState.Day day : state.days()) {
+            if (sound.contains(day.part().name())) {
+                listed.addAll(Days.read(store, day));
+            }
+        }
+        for (ArchivedSegment segment : listed) {
             if (segment.files().stream()
                     .allMatch(file -> sound.contains(file.ref().name()))) {
                 held.put(segment.number(), segment);

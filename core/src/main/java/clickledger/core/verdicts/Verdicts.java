@@ -77,6 +77,11 @@ public final class Verdicts {
     }
 
     private void put(String clickId, VerdictHistory history, long stampMs) {
-        store.put(clickId, HistoryCodec.encode(history, stampMs), stampMs, history.storedWaitingSinceMs, history.waitingSinceMs());
+        store.put(
+                clickId,
+                HistoryCodec.encode(history, stampMs),
+                stampMs,
+                history.storedWaitingSinceMs,
+                history.waitingSinceMs());
     }
 }

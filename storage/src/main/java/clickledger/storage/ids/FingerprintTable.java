@@ -16,7 +16,8 @@ final class FingerprintTable {
     private static final int MIN_LINES = PartSize.MIN_LINES;
     private static final int MAX_DEPTH = 16;
 
-    // Loads, as shares of all entries: when room is needed, the most that a sweep may leave, and the most beside a spill.
+    // Loads, as shares of all entries: when room is needed, the most that a sweep may leave, and the most beside a
+    // spill.
     private static final double FULL_LOAD = 0.96;
     private static final double SWEPT_LOAD = 0.92;
     private static final double FRESH_LOAD = 0.55;

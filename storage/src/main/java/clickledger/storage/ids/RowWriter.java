@@ -59,7 +59,13 @@ final class RowWriter {
      * @param click the click that a duplicate repeats
      * @param segmentsBack how far back a duplicate's previous valid attempt lies
      */
-    void attempt(AttemptColumns attempts, int row, long stampMs, Decision decision, @Nullable KnownClick click, int segmentsBack) {
+    void attempt(
+            AttemptColumns attempts,
+            int row,
+            long stampMs,
+            Decision decision,
+            @Nullable KnownClick click,
+            int segmentsBack) {
         byte[] packed = attempts.array();
         int sourceLength = attempts.sourceLength(row);
         int flags = kindOf(decision);
@@ -69,7 +75,11 @@ final class RowWriter {
         boolean differs = click != null && differs(attempts, row, click);
         startRow(differs ? flags | HAS_CLICK_FIELDS : flags, stampMs);
         bytes.write(packed, attempts.start(row), ClickIds.packedLength(packed, attempts.start(row)));
-        fields(attempts.advertiserId(row), attempts.adId(row), stampMs - attempts.eventTimeMs(row), attempts.costMicros(row));
+        fields(
+                attempts.advertiserId(row),
+                attempts.adId(row),
+                stampMs - attempts.eventTimeMs(row),
+                attempts.costMicros(row));
         if ((flags & NUMBERED_SOURCE) != 0) {
             bytes.writeUnsigned(sourceNumbers[row]);
         } else if ((flags & INLINE_SOURCE) != 0) {

@@ -60,7 +60,11 @@ public final class SegmentedIdIndex implements IdIndex {
         long bufferBudgetBytes = settings.memoryBudgetBytes() / 8;
         segments = new Segments(files, archive, state, bufferBudgetBytes);
         table = new FingerprintTable(
-                segments, files, settings.memoryBudgetBytes() - bufferBudgetBytes, settings.maxPartLines(), settings.roomyTableBytes());
+                segments,
+                files,
+                settings.memoryBudgetBytes() - bufferBudgetBytes,
+                settings.maxPartLines(),
+                settings.roomyTableBytes());
     }
 
     /**
@@ -89,7 +93,8 @@ public final class SegmentedIdIndex implements IdIndex {
                     spec.segmentRows(),
                     memoryBudgetBytes,
                     new IdHash(spec.hashKey()),
-                    FingerprintTable.DEFAULT_MAX_PART_LINES, Math.min(ROOMY_TABLE_BYTES, memoryBudgetBytes / 2));
+                    FingerprintTable.DEFAULT_MAX_PART_LINES,
+                    Math.min(ROOMY_TABLE_BYTES, memoryBudgetBytes / 2));
         }
     }
 

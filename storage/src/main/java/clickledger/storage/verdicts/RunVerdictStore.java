@@ -103,7 +103,8 @@ public final class RunVerdictStore implements VerdictStore {
         open.newestMs = stampMs;
         Item replaced = open.items.put(clickId, new Item(hash, packedId, waitingSinceMs, value));
         open.bytes += value.length + (replaced == null ? ITEM_OVERHEAD_BYTES : -replaced.value().length);
-        // An older wait may not have been loaded at a restart, and removing it could then take another id's fingerprint.
+        // An older wait may not have been loaded at a restart, and removing it could then take another id's
+        // fingerprint.
         if (waitedSinceMs != NOT_WAITING && stampMs - waitedSinceMs <= ClickRules.VOID_WAIT_MS) {
             waiting.remove(WaitingIds.fingerprint(hash), waitedSinceMs);
         }

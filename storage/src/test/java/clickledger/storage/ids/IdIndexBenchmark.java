@@ -118,7 +118,11 @@ final class IdIndexBenchmark {
 
     private SegmentedIdIndex open(byte[] state) {
         var settings = new SegmentedIdIndex.Settings(
-                1_000_000, BUDGET_BYTES, new IdHash(1), FingerprintTable.DEFAULT_MAX_PART_LINES, Math.min(SegmentedIdIndex.ROOMY_TABLE_BYTES, BUDGET_BYTES / 2));
+                1_000_000,
+                BUDGET_BYTES,
+                new IdHash(1),
+                FingerprintTable.DEFAULT_MAX_PART_LINES,
+                Math.min(SegmentedIdIndex.ROOMY_TABLE_BYTES, BUDGET_BYTES / 2));
         return new SegmentedIdIndex(settings, files, new CompleteArchive(), state);
     }
 
@@ -135,7 +139,9 @@ final class IdIndexBenchmark {
             }
             return known == null ? Decision.CLICK : Decision.DUPLICATE;
         };
-        for (AttemptRows cursor = new AttemptRows(traffic.rows().array(), 0, traffic.rows().size()); rows.fill(cursor); ) {
+        for (AttemptRows cursor = new AttemptRows(
+                        traffic.rows().array(), 0, traffic.rows().size());
+                rows.fill(cursor); ) {
             index.appendAttempts(rows, traffic.stampMs(), judge);
         }
         if (index.openIsFull()) {
