@@ -28,6 +28,8 @@ public interface VerdictStore {
     byte @Nullable [] get(String clickId);
 
     /**
+     * Replaces the id's value.
+     *
      * @param waitedSinceMs the {@code waitingSinceMs} of the value that this one replaces
      * @param waitingSinceMs the stamp of the id's latest waiting void
      */
