@@ -2,6 +2,10 @@ package clickledger.cli;
 
 import clickledger.cli.audit.ExportCommand;
 import clickledger.cli.audit.VerifyCommand;
+import clickledger.cli.billing.CountsCommand;
+import clickledger.cli.billing.ExplainCommand;
+import clickledger.cli.billing.FeedCommand;
+import clickledger.cli.billing.InvoiceCommand;
 import clickledger.cli.load.BenchCommand;
 import clickledger.cli.load.DemoCommand;
 import clickledger.cli.load.LoadCommand;
@@ -31,6 +35,10 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             StatusCommand.class,
             TokenCommand.class,
+            CountsCommand.class,
+            InvoiceCommand.class,
+            ExplainCommand.class,
+            FeedCommand.class,
             ExportCommand.class,
             VerifyCommand.class,
             LoadCommand.class,

@@ -43,6 +43,11 @@ public final class Output {
         print(command.commandLine().getOut(), Lazy.MAPPER.writeValueAsString(result));
     }
 
+    /** Prints a file's content as it is. */
+    public void text(String content) {
+        command.commandLine().getOut().append(content).flush();
+    }
+
     @SuppressWarnings("AnnotateFormatMethod")
     public void line(String format, Object... values) {
         print(command.commandLine().getOut(), String.format(Locale.ROOT, format, values));

@@ -60,6 +60,7 @@ public final class ClickShard implements Replica {
     private final Leader leader;
     private final Stories stories;
     private final Searches searches;
+    private final Explainer explainer;
 
     public static Factory factory(IdIndex.Factory ids, VerdictStore.Opener verdicts, ArchiveFormat archive) {
         return new Builder(ids, verdicts, archive, DEFAULT_MAX_OUTBOX_BYTES);
@@ -78,6 +79,7 @@ public final class ClickShard implements Replica {
         leader = new Leader(context, machine, oldClicks, outbox, archive, parts.maxOutboxBytes());
         stories = new Stories(context, machine, ids);
         searches = new Searches(context, machine, ids);
+        explainer = new Explainer(context, machine, ids, stories);
     }
 
     @Override
@@ -110,6 +112,8 @@ public final class ClickShard implements Replica {
             case StoreVerdicts store -> leader.store(store);
             case AdvanceClock advance -> leader.advance(advance);
             case ReadStory read -> stories.read(read);
+            case ChangeReads.ReadCauses read -> explainer.causes(read);
+            case ChangeReads.ReadChanges read -> explainer.changes(read);
             case ReadClickStatus _ -> CompletableFuture.completedFuture(status());
             default -> Objects.requireNonNullElseGet(searches.handle(request), () -> archive.handle(request));
         };

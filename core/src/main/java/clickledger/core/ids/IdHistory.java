@@ -2,11 +2,15 @@ package clickledger.core.ids;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** All that a shard had stored at one moment, as far back as is kept. It reads files, so use it off the loop. */
 public interface IdHistory {
     /** An id and an event time name at most one click. */
     record ClickKey(String clickId, long eventTimeMs) {}
+
+    /** The clicks of some event times that have one of these ids, and were stored before a position. */
+    List<StoredAttempt> clicksBefore(long position, long fromEventMs, long toEventMs, Set<String> clickIds);
 
     /** Finds clicks, never duplicates or invalid attempts. A key that names no click has no entry. */
     Map<ClickKey, StoredAttempt> clicks(List<ClickKey> keys);

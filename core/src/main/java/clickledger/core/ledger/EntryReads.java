@@ -29,6 +29,15 @@ public final class EntryReads {
     /** {@code caughtUp} says that nothing follows {@code nextCursor} yet. */
     public record Feed(long watermarkMs, List<LedgerEntry> entries, String nextCursor, boolean caughtUp) {}
 
+    /** One revision of a window, or {@code NOT_FOUND}. */
+    public record ReadEntry(long advertiserId, long adId, int minute, long revision) implements Request<LedgerEntry> {}
+
+    /** A window's entries in the publish that took one position of a click shard's log. */
+    public record ReadEntriesAt(long advertiserId, long adId, int minute, int source, long position)
+            implements Request<EntriesAt> {}
+
+    public record EntriesAt(boolean published, List<LedgerEntry> entries) {}
+
     /** Fails with {@code NOT_FOUND} if the shard has no publish of that number. */
     public record ReadPublish(long number) implements Request<Publish> {}
 }

@@ -34,6 +34,14 @@ public final class InvoiceReads {
 
     public record Lines(List<Line> lines, @Nullable String nextCursor) {}
 
+    /** What an invoice bills for earlier days, in order of day, reason and ad. */
+    public record ReadPriorChanges(int period, long advertiserId, Page page) implements Request<PriorChangeList> {}
+
+    public record PriorChangeList(
+            List<PriorChange> changes, @Nullable String nextCursor) {}
+
+    public record PriorChange(int servicePeriod, long adId, Reason reason, Amounts delta) {}
+
     /**
      * One advertiser's bill for one period.
      *

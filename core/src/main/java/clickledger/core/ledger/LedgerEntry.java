@@ -1,5 +1,7 @@
 package clickledger.core.ledger;
 
+import clickledger.core.ledger.store.Row;
+
 /**
  * One revision of one window. It never changes, and is the same on every replica.
  *
@@ -19,8 +21,13 @@ public record LedgerEntry(
         long watermarkMs,
         long recordedAtMs) {
 
+    /** The window, in minutes since 1970. */
+    public int minute() {
+        return (int) (windowStartMs / Row.MINUTE_MS);
+    }
+
     /** Advertiser, ad, the window's minute since 1970, and revision. */
     public String entryId() {
-        return advertiserId + "-" + adId + "-" + windowStartMs / 60_000 + "-" + revision;
+        return advertiserId + "-" + adId + "-" + minute() + "-" + revision;
     }
 }

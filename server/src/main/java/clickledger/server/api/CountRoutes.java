@@ -1,11 +1,9 @@
 package clickledger.server.api;
 
 import clickledger.core.ledger.CountReads;
-import clickledger.core.ledger.CountReads.Step;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.Id;
-import clickledger.server.http.Parameter;
 import clickledger.server.http.Route;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigInteger;
@@ -16,10 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The dashboard's reads. */
 final class CountRoutes {
-    private static final Parameter STEP =
-            Parameter.optional("step", "minute (the default), hour or day. Hours and days begin in the billing zone.");
-    private static final Parameter AS_OF =
-            Parameter.optional("as_of", "Show the figures as they stood at this earlier watermark.");
 
     private final NodeServices node;
 
@@ -75,10 +69,10 @@ final class CountRoutes {
     List<Route> routes() {
         return List.of(
                 dashboard("/v1/advertisers/{advertiser}/ads/{ad}/counts", "One ad's counts over time")
-                        .query(STEP)
+                        .query(LedgerQueries.STEP)
                         .json(Counts.class, call -> counts(call, call.id("ad"))),
                 dashboard("/v1/advertisers/{advertiser}/counts", "An advertiser's counts over time")
-                        .query(STEP)
+                        .query(LedgerQueries.STEP)
                         .json(Counts.class, call -> counts(call, null)),
                 dashboard("/v1/advertisers/{advertiser}/ads", "An advertiser's ads, highest cost first")
                         .json(Ads.class, this::ads));
@@ -87,19 +81,13 @@ final class CountRoutes {
     private static Route.Builder dashboard(String path, String summary) {
         return Route.get(path, summary)
                 .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
-                .query(LedgerQueries.FROM, LedgerQueries.TO, AS_OF)
+                .query(LedgerQueries.FROM, LedgerQueries.TO, LedgerQueries.AS_OF)
                 .paged();
     }
 
     private CompletableFuture<Counts> counts(Call call, @Nullable Long adId) {
         long advertiserId = call.id("advertiser");
-        CountReads.ReadCounts read = new CountReads.ReadCounts(
-                advertiserId,
-                adId,
-                LedgerQueries.range(call),
-                call.choice(STEP.name(), Step.MINUTE),
-                call.optionalTimeMs(AS_OF.name()),
-                LedgerQueries.page(call));
+        CountReads.ReadCounts read = LedgerQueries.counts(call, adId, LedgerQueries.page(call));
         return node.askLedger(advertiserId, read)
                 .thenApply(counts -> new Counts(
                         Instant.ofEpochMilli(counts.watermarkMs()),
@@ -111,8 +99,7 @@ final class CountRoutes {
 
     private CompletableFuture<Ads> ads(Call call) {
         long advertiserId = call.id("advertiser");
-        CountReads.ReadTopAds read = new CountReads.ReadTopAds(
-                advertiserId, LedgerQueries.range(call), call.optionalTimeMs(AS_OF.name()), LedgerQueries.page(call));
+        CountReads.ReadTopAds read = LedgerQueries.topAds(call, LedgerQueries.page(call));
         return node.askLedger(advertiserId, read)
                 .thenApply(top -> new Ads(
                         Instant.ofEpochMilli(top.watermarkMs()),

@@ -2,6 +2,10 @@ package clickledger.server.api;
 
 import clickledger.server.auth.TokenCache;
 import clickledger.server.auth.TokenRoutes;
+import clickledger.server.billing.BillingRoutes;
+import clickledger.server.billing.CountDownloads;
+import clickledger.server.billing.FeedRoute;
+import clickledger.server.explain.ExplainRoutes;
 import clickledger.server.health.Health;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.HttpServer;
@@ -72,6 +76,10 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new StoryRoutes(node).routes());
         routes.addAll(new PeriodRoutes(node).routes());
         routes.addAll(new InvoiceRoutes(node, seals).routes());
+        routes.addAll(new BillingRoutes(node, seals).routes());
+        routes.addAll(new CountDownloads(node).routes());
+        routes.add(new FeedRoute(node).route());
+        routes.addAll(new ExplainRoutes(node, seals).routes());
         routes.addAll(new AuditRoutes(node, seals).routes());
         routes.addAll(new ClusterRoutes(node, seals, tokens).routes());
         routes.addAll(new TokenRoutes(node, tokens).routes());

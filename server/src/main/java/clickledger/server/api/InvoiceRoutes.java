@@ -90,16 +90,10 @@ public final class InvoiceRoutes {
 
     private CompletableFuture<InvoiceWithLines> invoice(Call call) {
         long advertiserId = call.id("advertiser");
-        ShardId shard = node.spec().ledgerShardOf(advertiserId);
+
         Page page = LedgerQueries.page(call);
         return seals.of(call.period("period"))
-                .thenCompose(seal -> node.ask(
-                        shard,
-                        new InvoiceReads.ReadInvoice(
-                                seal.period(),
-                                seal.ledgers().get(shard.index()).firstInvoiceNumber(),
-                                advertiserId,
-                                page)))
+                .thenCompose(seal -> SealedInvoices.read(node, seal, advertiserId, page))
                 .thenApply(found -> new InvoiceWithLines(
                         Invoice.of(found.invoice(), node.spec().currency()),
                         found.lines().stream().map(Line::of).toList(),

@@ -1,18 +1,39 @@
 package clickledger.server.api;
 
+import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.TimeRange;
 import clickledger.server.http.Call;
 import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The query parameters that reads of ledger shards share. */
 public final class LedgerQueries {
     public static final Parameter FROM = Parameter.required("from", "Windows that start at or after this time.");
     public static final Parameter TO = Parameter.required("to", "Windows that start before this time.");
 
+    public static final Parameter STEP =
+            Parameter.optional("step", "minute (the default), hour or day. Hours and days begin in the billing zone.");
+    public static final Parameter AS_OF =
+            Parameter.optional("as_of", "Show the figures as they stood at this earlier watermark.");
+
     private LedgerQueries() {}
+
+    public static CountReads.ReadCounts counts(Call call, @Nullable Long adId, Page page) {
+        return new CountReads.ReadCounts(
+                call.id("advertiser"),
+                adId,
+                range(call),
+                call.choice(STEP.name(), CountReads.Step.MINUTE),
+                call.optionalTimeMs(AS_OF.name()),
+                page);
+    }
+
+    public static CountReads.ReadTopAds topAds(Call call, Page page) {
+        return new CountReads.ReadTopAds(call.id("advertiser"), range(call), call.optionalTimeMs(AS_OF.name()), page);
+    }
 
     public static TimeRange range(Call call) {
         return range(call.timeMs(FROM.name()), call.timeMs(TO.name()));

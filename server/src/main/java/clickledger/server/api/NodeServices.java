@@ -24,7 +24,7 @@ public record NodeServices(
         Supplier<List<NodeView>> nodes,
         PrometheusRegistry metrics) {
     /** Long enough to ride out an election. */
-    private static final long READ_TIMEOUT_MS = 4_000;
+    public static final long READ_TIMEOUT_MS = 4_000;
 
     public int self() {
         return transport.self();

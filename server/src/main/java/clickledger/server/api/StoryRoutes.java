@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A click's story. */
 public final class StoryRoutes {
-    private static final Pattern CLICK_ID = Pattern.compile("[ -~]{1," + ClickIds.MAX_LENGTH + "}");
+    public static final Parameter CLICK_ID = Parameter.required("click_id", "The id, compared exactly.");
+    public static final Parameter EVENT_TIME =
+            Parameter.optional("event_time", "The click's event time, which finds it past the horizon.");
+
+    private static final Pattern WELL_FORMED_ID = Pattern.compile("[ -~]{1," + ClickIds.MAX_LENGTH + "}");
 
     private final NodeServices node;
 
@@ -106,17 +110,20 @@ public final class StoryRoutes {
     List<Route> routes() {
         return List.of(Route.get("/v1/clicks", "Every attempt and verdict with one click id")
                 .allow(Role.FRAUD, Role.FINANCE)
-                .query(
-                        Parameter.required("click_id", "The id, compared exactly."),
-                        Parameter.optional("event_time", "The click's event time, which finds it past the horizon."))
+                .query(CLICK_ID, EVENT_TIME)
                 .json(Story.class, this::story));
     }
 
-    private CompletableFuture<Story> story(Call call) {
-        String clickId = call.text("click_id");
-        if (!CLICK_ID.matcher(clickId).matches()) {
+    public static String clickId(Call call) {
+        String clickId = call.text(CLICK_ID.name());
+        if (!WELL_FORMED_ID.matcher(clickId).matches()) {
             throw Problem.invalid("click_id must be 1 to " + ClickIds.MAX_LENGTH + " printable ASCII characters");
         }
+        return clickId;
+    }
+
+    private CompletableFuture<Story> story(Call call) {
+        String clickId = clickId(call);
         return node.ask(node.spec().clickShardOf(clickId), new ReadStory(clickId, call.optionalTimeMs("event_time")))
                 .thenApply(story -> Story.of(clickId, story));
     }

@@ -29,7 +29,7 @@ public final class Cursors {
         return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.array());
     }
 
-    static <T extends Record> T decode(String text, Class<T> type) {
+    public static <T extends Record> T decode(String text, Class<T> type) {
         try {
             byte[] cursor = Base64.getUrlDecoder().decode(text);
             byte[] content = Arrays.copyOfRange(cursor, Integer.BYTES, cursor.length);

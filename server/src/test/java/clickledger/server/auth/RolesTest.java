@@ -34,6 +34,20 @@ class RolesTest {
             GET /v1/periods/{period}: fraud finance operator
             GET /v1/periods/{period}/invoices: finance operator
             GET /v1/periods/{period}/invoices/{advertiser}: advertiser finance operator
+            GET /v1/advertisers/{advertiser}/invoices: advertiser finance operator
+            GET /v1/periods/{period}/invoices/{advertiser}/print: advertiser finance operator
+            GET /v1/periods/{period}/invoices.csv: finance operator
+            GET /v1/periods/{period}/invoices.ndjson: finance operator
+            GET /v1/periods/{period}/lines.csv: finance operator
+            GET /v1/periods/{period}/lines.ndjson: finance operator
+            GET /v1/advertisers/{advertiser}/ads/{ad}/counts.csv: advertiser fraud finance operator
+            GET /v1/advertisers/{advertiser}/counts.csv: advertiser fraud finance operator
+            GET /v1/advertisers/{advertiser}/ads.csv: advertiser fraud finance operator
+            GET /v1/feed: finance operator
+            GET /v1/periods/{period}/invoices/{advertiser}/lines/{ad}/{service_period}: advertiser finance operator
+            GET /v1/advertisers/{advertiser}/ledger/{entry_id}: advertiser fraud finance operator
+            GET /v1/advertisers/{advertiser}/ledger/{entry_id}/causes.csv: advertiser fraud finance operator
+            GET /v1/explain: fraud finance operator
             GET /v1/status: ingest advertiser fraud finance operator
             GET /v1/whoami: ingest advertiser fraud finance operator
             POST /v1/clock: operator

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Searches locators by stamp, without the fingerprint table, and confirms each match in the rows or the archive. */
@@ -89,6 +90,27 @@ final class SegmentHistory implements IdHistory {
                         .filter(stored -> stored.attempt().clickId().equals(clickId))
                         .filter(stored -> stored.stampMs() >= fromMs && stored.stampMs() <= toMs)
                         .limit((long) limit - found.size())
+                        .forEachOrdered(found::add);
+            }
+        }
+        return found;
+    }
+
+    @Override
+    public List<StoredAttempt> clicksBefore(long position, long fromEventMs, long toEventMs, Set<String> clickIds) {
+        long[] hashes =
+                clickIds.stream().mapToLong(this::hashOf).sorted().distinct().toArray();
+        List<StoredAttempt> found = new ArrayList<>();
+        for (int index = 0;
+                index < segments() && info(index).firstPosition() < position && hashes.length > 0;
+                index++) {
+            if (fromEventMs <= info(index).lastStampMs() + ClickRules.MAX_AHEAD_MS
+                    && toEventMs > info(index).firstStampMs() - ClickRules.MAX_AGE_MS) {
+                read(index, locator(index).matches(hashes, true)).stream()
+                        .filter(click -> click.position() < position
+                                && clickIds.contains(click.attempt().clickId()))
+                        .filter(click -> click.attempt().eventTimeMs() >= fromEventMs
+                                && click.attempt().eventTimeMs() < toEventMs)
                         .forEachOrdered(found::add);
             }
         }

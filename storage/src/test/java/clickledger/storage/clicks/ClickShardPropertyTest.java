@@ -77,6 +77,21 @@ class ClickShardPropertyTest {
         assertLedgersMatchTheModel();
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void everyChangeCanBeFoundAgain(int seed) {
+        begin(seed);
+        for (int step = 1; step <= 2 * STEPS; step++) {
+            step();
+            if (step % 50 == 0) {
+                shard.settle();
+                ExplanationChecks checks = new ExplanationChecks(shard, model, nowMs);
+                checks.eachClicksChangesAreTheModels();
+                shard.ledgers.forEach(ledger -> checks.eachBatchIsTheSumOfItsCauses(ledger.batches));
+            }
+        }
+    }
+
     private void begin(int seed) {
         random = new Random(seed);
         String zone = List.of("UTC", "America/New_York", "Asia/Kathmandu").get(random.nextInt(3));

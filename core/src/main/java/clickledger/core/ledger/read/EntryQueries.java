@@ -1,12 +1,16 @@
 package clickledger.core.ledger.read;
 
 import clickledger.core.ledger.EntryReads.Entries;
+import clickledger.core.ledger.EntryReads.EntriesAt;
 import clickledger.core.ledger.EntryReads.Feed;
 import clickledger.core.ledger.EntryReads.ReadEntries;
+import clickledger.core.ledger.EntryReads.ReadEntriesAt;
+import clickledger.core.ledger.EntryReads.ReadEntry;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.read.Revisions.Place;
+import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunSummary;
@@ -14,6 +18,7 @@ import clickledger.core.ledger.store.Selection;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** An advertiser's entries, the feed of all entries, and the publish behind an entry. */
 public final class EntryQueries {
@@ -82,6 +87,49 @@ public final class EntryQueries {
 
     private static boolean holds(RunSummary run, long done, long sliceEnd) {
         return run.lastPublish() > done && run.firstPublish() <= sliceEnd;
+    }
+
+    public static LedgerEntry entry(View view, ReadEntry request) {
+        Place before = new Place(request.advertiserId(), request.adId(), request.minute(), request.revision() - 1);
+        return ofWindow(view, before, _ -> true, 1).stream()
+                .filter(entry -> entry.revision() == request.revision())
+                .findAny()
+                .orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "the ledger has no such entry"));
+    }
+
+    public static EntriesAt entriesAt(View view, ReadEntriesAt request) {
+        long low = 1;
+        long high = view.lastPublish() + 1;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (endPosition(view, middle, request.source()) > request.position()) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        long publish = low;
+        Place window = new Place(request.advertiserId(), request.adId(), request.minute(), 0);
+        return new EntriesAt(
+                publish <= view.lastPublish(),
+                ofWindow(view, window, row -> row.publish == publish, Integer.MAX_VALUE));
+    }
+
+    /** How far a source was published with this publish. One of adjustments takes nothing from any source. */
+    private static long endPosition(View view, long publish, int source) {
+        for (long number = publish; number >= 1; number--) {
+            List<Publish.SourceRange> sources = publish(view, number).sources();
+            if (!sources.isEmpty()) {
+                return sources.get(source).endPosition();
+            }
+        }
+        return 0;
+    }
+
+    private static List<LedgerEntry> ofWindow(View view, Place after, Predicate<Row> wanted, int limit) {
+        Predicate<RunSummary> mayHold = run -> run.overlaps(after.minute(), after.minute());
+        return new Revisions(view, view.entries(mayHold), wanted, after)
+                .collect(view.entries(mayHold), cursor -> after.isWindowOf(cursor.row()), limit);
     }
 
     public static Publish publish(View view, long number) {

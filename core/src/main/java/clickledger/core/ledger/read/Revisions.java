@@ -26,11 +26,7 @@ final class Revisions {
         static final Place START = new Place(0, 0, 0, 0);
 
         static Place of(LedgerEntry entry) {
-            return new Place(
-                    entry.advertiserId(),
-                    entry.adId(),
-                    (int) (entry.windowStartMs() / Row.MINUTE_MS),
-                    entry.revision());
+            return new Place(entry.advertiserId(), entry.adId(), entry.minute(), entry.revision());
         }
 
         boolean seek(RowCursor cursor) {

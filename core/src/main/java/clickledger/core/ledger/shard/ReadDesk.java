@@ -6,6 +6,7 @@ import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.read.CountsQuery;
 import clickledger.core.ledger.read.EntryQueries;
 import clickledger.core.ledger.read.InvoiceQueries;
+import clickledger.core.ledger.read.PriorChanges;
 import clickledger.core.ledger.read.View;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Done;
@@ -39,6 +40,15 @@ final class ReadDesk {
             case EntryReads.ReadEntries read -> query(view -> EntryQueries.entries(view, read));
             case EntryReads.ReadFeed read -> query(view -> EntryQueries.feed(view, read.page()));
             case EntryReads.ReadPublish read -> query(view -> EntryQueries.publish(view, read.number()));
+            case EntryReads.ReadEntry read -> query(view -> EntryQueries.entry(view, read));
+            case EntryReads.ReadEntriesAt read -> query(view -> EntryQueries.entriesAt(view, read));
+            case InvoiceReads.ReadPriorChanges read ->
+                closed(read.period())
+                        .thenCompose(_ -> books.shelf()
+                                .read(
+                                        context.loop()::query,
+                                        view -> PriorChanges.read(
+                                                view, context.spec().calendar(), read)));
             case InvoiceReads.ReadInvoice read -> invoices(read.period(), invoices -> invoices.invoice(read));
             case InvoiceReads.ListInvoices read -> invoices(read.period(), invoices -> invoices.invoices(read));
             case InvoiceReads.ListLines read -> invoices(read.period(), invoices -> invoices.allLines(read.page()));
@@ -70,14 +80,18 @@ final class ReadDesk {
 
     private <T> CompletableFuture<T> invoices(int period, Function<InvoiceQueries, T> read) {
         int digits = context.spec().currencyDigits();
+        return closed(period)
+                .thenCompose(written ->
+                        context.loop().query(() -> read.apply(new InvoiceQueries(written.statement(), digits))));
+    }
+
+    private CompletableFuture<Statements.Written> closed(int period) {
         return context.readBarrier()
                 .thenCompose(_ -> {
                     requireClosed(context, positions, period);
                     return books.settled();
                 })
-                .thenCompose(_ -> books.statements().of(period))
-                .thenCompose(written ->
-                        context.loop().query(() -> read.apply(new InvoiceQueries(written.statement(), digits))));
+                .thenCompose(_ -> books.statements().of(period));
     }
 
     static void requireClosed(ReplicaContext context, Positions positions, int period) {

@@ -1,0 +1,117 @@
+package clickledger.cli.billing;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.Output;
+import clickledger.client.ClickLedgerClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code clickledger counts}. */
+@Command(name = "counts", description = "Show an advertiser's counts over time, or its ads by cost.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class CountsCommand implements Callable<Integer> {
+    private static final String ROW = "%-20s %14s %12s %22s %9s";
+
+    @Parameters(paramLabel = "ADVERTISER", description = "The advertiser's id.")
+    private String advertiser;
+
+    @ArgGroup
+    private Subject subject = new Subject();
+
+    @Option(
+            names = "--from",
+            paramLabel = "TIME",
+            description = "Windows from this time on (the 24 hours up to the next full hour).")
+    private @Nullable String from;
+
+    @Option(names = "--to", paramLabel = "TIME", description = "Windows before this time (the next full hour).")
+    private @Nullable String to;
+
+    @Option(names = "--step", paramLabel = "STEP", description = "minute, hour (the default) or day.")
+    private String step = "hour";
+
+    @Option(
+            names = "--as-of",
+            paramLabel = "TIME",
+            description = "The figures as they stood at this earlier watermark.")
+    private @Nullable String asOf;
+
+    @Option(names = "--csv", description = "Print CSV.")
+    private boolean csv;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    private static final class Subject {
+        @Option(names = "--ad", paramLabel = "ID", description = "Only this ad.")
+        private @Nullable String ad;
+
+        @Option(names = "--by-ad", description = "A row for each ad, highest cost first.")
+        private boolean byAd;
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        try (ClickLedgerClient client = Downloads.open(cluster)) {
+            Query query = query(client);
+            if (csv) {
+                Downloads.save(client, query, null, output);
+                return 0;
+            }
+            String list = subject.byAd ? "ads" : "windows";
+            ObjectNode all = (ObjectNode) client.get(query.text());
+            for (JsonNode next = all.remove("next_cursor"); !next.isNull(); ) {
+                JsonNode page =
+                        client.get(query.with("cursor", next.stringValue()).text());
+                page.get(list).forEach(all.withArrayProperty(list)::add);
+                next = page.get("next_cursor");
+            }
+            output.report(all, _ -> print(all, list));
+        }
+        return 0;
+    }
+
+    private Query query(ClickLedgerClient client) {
+        String extension = csv ? ".csv" : "";
+        Query query = subject.ad != null
+                ? Query.of("/v1/advertisers/%s/ads/%s/counts" + extension, advertiser, subject.ad)
+                : Query.of("/v1/advertisers/%s/" + (subject.byAd ? "ads" : "counts") + extension, advertiser);
+        query = query.with("step", subject.byAd ? null : step).with("as_of", asOf);
+        if (from != null && to != null) {
+            return query.with("from", from).with("to", to);
+        }
+        Instant now = Instant.parse(client.get("/v1/status").get("now").stringValue());
+        Instant end = now.truncatedTo(ChronoUnit.HOURS).plus(Duration.ofHours(1));
+        return query.with("from", from != null ? from : end.minus(Duration.ofDays(1)))
+                .with("to", to != null ? to : end);
+    }
+
+    private void print(JsonNode all, String list) {
+        output.line(
+                ROW, subject.byAd ? "ad" : "start", "clicks", "voided", "cost", subject.ad == null ? "" : "revision");
+        for (JsonNode row : all.get(list)) {
+            output.line(
+                    ROW,
+                    Words.text(row, subject.byAd ? "ad_id" : "start"),
+                    Words.text(row, "clicks"),
+                    Words.text(row, "voided"),
+                    Words.money(row, "cost_micros"),
+                    Words.text(row, "revision"));
+        }
+        output.line("complete for all that was received before %s", Words.text(all, "watermark"));
+    }
+}

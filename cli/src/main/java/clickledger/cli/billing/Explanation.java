@@ -1,0 +1,138 @@
+package clickledger.cli.billing;
+
+import clickledger.client.ClickLedgerClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Walks the API from an invoice down to single clicks, or from a click up to its invoices.
+ *
+ * @param limit how many parts of each step are shown
+ */
+record Explanation(ClickLedgerClient client, int limit) {
+    /**
+     * One step, in words and as the API gave it.
+     *
+     * @param more whether it has more parts than are shown
+     */
+    record Step(String kind, String text, JsonNode data, List<Step> parts, boolean more) {
+        static Step leaf(String kind, String text, JsonNode data) {
+            return new Step(kind, text, data, List.of(), false);
+        }
+    }
+
+    /** {@code depth} is how many levels of parts to follow. */
+    Step invoice(String period, String advertiser, int depth) {
+        ObjectNode invoice = page(Query.of("/v1/periods/%s/invoices/%s", period, advertiser));
+        return step(
+                "invoice",
+                Words.invoice(invoice),
+                invoice,
+                "lines",
+                line -> depth == 1
+                        ? Step.leaf("line", Words.line(line), line)
+                        : line(
+                                Words.line(line),
+                                period,
+                                advertiser,
+                                Words.text(line, "ad_id"),
+                                Words.text(line, "service_period"),
+                                depth - 1));
+    }
+
+    Step line(String text, String period, String advertiser, String ad, String servicePeriod, int depth) {
+        ObjectNode line =
+                page(Query.of("/v1/periods/%s/invoices/%s/lines/%s/%s", period, advertiser, ad, servicePeriod));
+        return step("line", text, line, "windows", window -> {
+            Instant start = Instant.parse(Words.text(window, "start"));
+            String billed = "window " + start + ": " + Words.figures(window);
+            return depth == 1
+                    ? Step.leaf("window", billed, window)
+                    : revisions(billed, windowQuery(advertiser, ad, start).with("period", period), depth - 1);
+        });
+    }
+
+    Step window(String advertiser, String ad, Instant start, int depth) {
+        return revisions("window %s of ad %s".formatted(start, ad), windowQuery(advertiser, ad, start), depth);
+    }
+
+    Step entry(String entryId) {
+        ObjectNode explained = page(Query.of("/v1/advertisers/%s/ledger/%s", entryId.split("-", -1)[0], entryId));
+        List<Step> parts = new ArrayList<>();
+        if (explained.hasNonNull("evidence")) {
+            parts.add(Step.leaf(
+                    "evidence", "the recount found: " + Words.text(explained, "evidence"), explained.get("evidence")));
+        }
+        explained
+                .remove("salts")
+                .forEach(salt -> parts.add(
+                        Step.leaf("salt", "salt " + Words.text(salt, "salt") + ": " + Words.figures(salt), salt)));
+        String warning = explained.get("complete").booleanValue() ? "" : " (its causes do not add up to it)";
+        Step causes = step(
+                "entry",
+                Words.entry(explained.get("entry")) + warning,
+                explained,
+                "causes",
+                cause -> Step.leaf("cause", Words.cause(cause), cause));
+        parts.addAll(causes.parts());
+        return new Step(causes.kind(), causes.text(), causes.data(), parts, causes.more());
+    }
+
+    Step click(Query query) {
+        ObjectNode click = (ObjectNode) client.get(query.text());
+        String text = "click %s, in window %s of ad %s of advertiser %s"
+                .formatted(
+                        Words.text(click, "click_id"),
+                        Words.text(click, "window_start"),
+                        Words.text(click, "ad_id"),
+                        Words.text(click, "advertiser_id"));
+        return step("click", text, click, "changes", Explanation::change);
+    }
+
+    private static Step change(JsonNode change) {
+        JsonNode entry = change.get("entry");
+        JsonNode invoice = change.get("invoice");
+        String noEntry = change.get("published").booleanValue()
+                ? "no entry: another verdict cancelled it at once"
+                : "not published yet";
+        String noInvoice = "billed to " + Words.text(change, "billing_period") + ", which has no invoice for it yet";
+        List<Step> parts = List.of(
+                Step.leaf("entry", entry.isNull() ? noEntry : Words.entry(entry), entry),
+                Step.leaf("invoice", invoice.isNull() ? noInvoice : Words.invoice(invoice), invoice));
+        return new Step("cause", Words.cause(change.get("cause")), change.get("cause"), parts, false);
+    }
+
+    private Step revisions(String text, Query query, int depth) {
+        return step(
+                "window",
+                text,
+                page(query),
+                "entries",
+                entry -> depth == 1
+                        ? Step.leaf("entry", Words.entry(entry), entry)
+                        : entry(Words.text(entry, "entry_id")));
+    }
+
+    private static Query windowQuery(String advertiser, String ad, Instant start) {
+        return Query.of("/v1/advertisers/%s/ledger", advertiser)
+                .with("ad_id", ad)
+                .with("from", start)
+                .with("to", start.plus(Duration.ofMinutes(1)));
+    }
+
+    private ObjectNode page(Query query) {
+        return (ObjectNode) client.get(query.with("limit", limit).text());
+    }
+
+    private static Step step(String kind, String text, ObjectNode page, String list, Function<JsonNode, Step> part) {
+        boolean more = page.hasNonNull("next_cursor");
+        page.remove("next_cursor");
+        return new Step(
+                kind, text, page, page.remove(list).valueStream().map(part).toList(), more);
+    }
+}

@@ -1,0 +1,72 @@
+package clickledger.cli.billing;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.Output;
+import clickledger.client.ClickLedgerClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code clickledger feed}. */
+@Command(
+        name = "feed",
+        description =
+                "Append all new ledger entries to an NDJSON file, each exactly once. It may be stopped at any time.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class FeedCommand implements Callable<Integer> {
+    private static final int PAGE_ENTRIES = 10_000;
+    private static final Duration PAUSE = Duration.ofSeconds(2);
+
+    @Parameters(paramLabel = "FILE", description = "The entries. FILE.cursor says where to go on.")
+    private Path path;
+
+    @Option(names = "--follow", description = "Keep waiting for more.")
+    private boolean follow;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    record CaughtUp(long entries, String watermark) {}
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        try (ClickLedgerClient client = Downloads.open(cluster);
+                FeedFile file = FeedFile.open(path)) {
+            catchUp(client, file);
+            while (follow) {
+                Thread.sleep(PAUSE);
+                catchUp(client, file);
+            }
+        }
+        return 0;
+    }
+
+    private void catchUp(ClickLedgerClient client, FeedFile file) throws IOException {
+        long entries = 0;
+        JsonNode page;
+        do {
+            page = client.get(Query.of("/v1/feed")
+                    .with("limit", PAGE_ENTRIES)
+                    .with("cursor", file.cursor())
+                    .text());
+            file.append(page);
+            entries += page.get("entries").size();
+        } while (!page.get("caught_up").booleanValue());
+        if (entries > 0 || !follow) {
+            output.report(
+                    new CaughtUp(entries, page.get("watermark").stringValue()),
+                    done -> output.line(
+                            "appended %,d entries; complete for all that was received before %s",
+                            done.entries(), done.watermark()));
+        }
+    }
+}

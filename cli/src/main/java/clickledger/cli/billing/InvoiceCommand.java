@@ -1,0 +1,101 @@
+package clickledger.cli.billing;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.Output;
+import clickledger.client.ClickLedgerClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code clickledger invoice}. */
+@Command(name = "invoice", description = "Show, print, list and export invoices.")
+public final class InvoiceCommand {
+    static final String PERIOD = "A sealed period, such as 2027-01-05.";
+    static final String ADVERTISER = "The advertiser's id.";
+
+    private static final String TO = "Write to this file (standard output).";
+
+    enum Format {
+        CSV,
+        NDJSON
+    }
+
+    @Command(name = "show", description = "Show one invoice with all its lines.")
+    void show(
+            @Parameters(paramLabel = "PERIOD", description = PERIOD) String period,
+            @Parameters(paramLabel = "ADVERTISER", description = ADVERTISER) String advertiser,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        try (ClickLedgerClient client = Downloads.open(cluster)) {
+            Query query = Query.of("/v1/periods/%s/invoices/%s", period, advertiser);
+            ObjectNode invoice = (ObjectNode) client.get(query.with("limit", 1).text());
+            invoice.remove("next_cursor");
+            invoice.putArray("lines")
+                    .addAll(client.list(query.with("limit", 10_000).text(), "lines")
+                            .toList());
+            output.report(invoice, _ -> {
+                output.line("%s", Words.invoice(invoice));
+                invoice.get("lines").forEach(line -> output.line("  %s", Words.line(line)));
+            });
+        }
+    }
+
+    @Command(name = "print", description = "Write one invoice as an HTML page to print.")
+    void print(
+            @Parameters(paramLabel = "PERIOD", description = PERIOD) String period,
+            @Parameters(paramLabel = "ADVERTISER", description = ADVERTISER) String advertiser,
+            @Option(names = "--to", paramLabel = "FILE", description = TO) @Nullable Path file,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        try (ClickLedgerClient client = Downloads.open(cluster)) {
+            Downloads.save(client, Query.of("/v1/periods/%s/invoices/%s/print", period, advertiser), file, output);
+        }
+    }
+
+    @Command(name = "list", description = "List one advertiser's invoices, newest first.")
+    void list(
+            @Parameters(paramLabel = "ADVERTISER", description = ADVERTISER) String advertiser,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        try (ClickLedgerClient client = Downloads.open(cluster)) {
+            List<JsonNode> invoices = client.list(
+                            Query.of("/v1/advertisers/%s/invoices", advertiser).text(), "invoices")
+                    .toList();
+            output.report(
+                    Map.of("invoices", invoices),
+                    _ -> invoices.forEach(invoice -> output.line("%s", Words.invoice(invoice))));
+        }
+    }
+
+    @Command(name = "export", description = "Write all invoices of a period. The last row is a control total.")
+    void export(
+            @Parameters(paramLabel = "PERIOD", description = PERIOD) String period,
+            @Option(
+                            names = "--format",
+                            defaultValue = "csv",
+                            paramLabel = "FORMAT",
+                            description = "csv (the default) or ndjson.")
+                    Format format,
+            @Option(names = "--lines", description = "A row for each line, instead of each invoice.") boolean lines,
+            @Option(names = "--to", paramLabel = "FILE", description = TO) @Nullable Path file,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        String name = (lines ? "lines." : "invoices.") + format.name().toLowerCase(Locale.ROOT);
+        try (ClickLedgerClient client = Downloads.open(cluster)) {
+            Downloads.save(client, Query.of("/v1/periods/%s/%s", period, name), file, output);
+        }
+    }
+}

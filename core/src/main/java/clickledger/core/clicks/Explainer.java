@@ -1,0 +1,223 @@
+package clickledger.core.clicks;
+
+import clickledger.core.clicks.ChangeReads.Causes;
+import clickledger.core.clicks.ChangeReads.ClickChanges;
+import clickledger.core.clicks.ChangeReads.ReadCauses;
+import clickledger.core.clicks.ChangeReads.ReadChanges;
+import clickledger.core.clicks.ClickStory.StoredVerdict;
+import clickledger.core.ids.ClickFilter;
+import clickledger.core.ids.Decision;
+import clickledger.core.ids.IdHistory;
+import clickledger.core.ids.IdHistory.ClickKey;
+import clickledger.core.ids.IdIndex;
+import clickledger.core.ids.RowSearch;
+import clickledger.core.ids.StoredAttempt;
+import clickledger.core.ids.VerdictRow;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.Reason;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.verdicts.VoidReplay;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers {@link ChangeReads}. No change is stored: clicks are read back with the decisions that they got, and voids
+ * and reinstatements follow from each click's verdicts.
+ */
+record Explainer(ReplicaContext context, ClickMachine machine, IdIndex ids, Stories stories) {
+    /** Verdicts are read on the loop, so only this many ids' at a time. */
+    private static final int IDS_PER_TURN = 200;
+
+    private static final int ROWS_A_STEP = 50_000;
+
+    private record Judged(StoredAttempt click, List<StoredVerdict> verdicts) {}
+
+    /** Adds up an entry's changes, which come in order, and lists one page of them. */
+    private static final class Summing {
+        private final ReadCauses request;
+        private final List<Change> listed = new ArrayList<>();
+        private Amounts total = Amounts.ZERO;
+        private long count;
+
+        Summing(ReadCauses request) {
+            this.request = request;
+        }
+
+        void offer(Change change) {
+            if (!change.isSummedInto(request.entry())
+                    || change.position() < request.fromPosition()
+                    || change.position() >= request.endPosition()) {
+                return;
+            }
+            count++;
+            total = total.plus(change.delta());
+            if (change.position() >= request.listFrom() && listed.size() < request.limit()) {
+                listed.add(change);
+            }
+        }
+
+        Causes result() {
+            return new Causes(count, total, listed);
+        }
+    }
+
+    CompletableFuture<Causes> causes(ReadCauses request) {
+        Reason reason = request.entry().reason();
+        Summing summing = new Summing(request);
+        return context.readBarrier().thenCompose(_ -> {
+            if (request.entry().watermarkMs() < machine.stampMs() - IdIndex.HISTORY_MS) {
+                throw new Refusal(
+                        Refusal.Code.NOT_FOUND,
+                        "the causes of an entry over 62 days old are in the export of its period");
+            }
+            IdHistory history = ids.history();
+            if (reason == Reason.ON_TIME || reason == Reason.LATE) {
+                return context.loop().background(() -> {
+                    forEachClick(request, history, click -> summing.offer(counted(click)));
+                    return summing.result();
+                });
+            }
+            return context.loop()
+                    .background(() -> suspects(request, history))
+                    .thenCompose(this::withVerdicts)
+                    .thenCompose(judged -> context.loop().background(() -> {
+                        judged.stream()
+                                .flatMap(each -> flips(each, history))
+                                .sorted(Comparator.comparingLong(Change::position))
+                                .forEachOrdered(summing::offer);
+                        return summing.result();
+                    }));
+        });
+    }
+
+    CompletableFuture<ClickChanges> changes(ReadChanges request) {
+        return stories.read(new ReadStory(request.clickId(), request.eventTimeMs()))
+                .thenComposeAsync(
+                        story -> {
+                            ClickStory.Click told = story.click();
+                            if (told == null) {
+                                throw new Refusal(Refusal.Code.NOT_FOUND, "no attempt with this click_id was counted");
+                            }
+                            IdHistory history = ids.history();
+                            ClickKey key = new ClickKey(
+                                    request.clickId(), told.attempt().eventTimeMs());
+                            return context.loop()
+                                    .query(() -> new ClickChanges(history.clicks(List.of(key)).values().stream()
+                                            .flatMap(click -> Stream.concat(
+                                                    Stream.of(counted(click)),
+                                                    flips(new Judged(click, story.verdicts()), history)))
+                                            .toList()));
+                        },
+                        context.loop());
+    }
+
+    /** The window's clicks that a verdict in the range names, or that came in the range and may have met a waiting void. */
+    private static List<StoredAttempt> suspects(ReadCauses request, IdHistory history) {
+        Set<String> named = new HashSet<>();
+        for (long from = request.fromPosition(); from < request.endPosition(); ) {
+            RowSearch.Found<VerdictRow> found = history.search().verdicts(from, request.endPosition(), ROWS_A_STEP);
+            found.rows().forEach(row -> named.add(row.verdict().clickId()));
+            from = found.nextPosition();
+        }
+        ClickFilter window = windowOf(request.entry());
+        List<StoredAttempt> clicks = new ArrayList<>(
+                history.clicksBefore(request.fromPosition(), window.fromEventMs(), window.toEventMs(), named));
+        clicks.removeIf(click -> !window.matchesAdvertiser(click.attempt().advertiserId())
+                || !window.matchesAd(click.attempt().adId()));
+        forEachClick(request, history, clicks::add);
+        return clicks;
+    }
+
+    private static void forEachClick(ReadCauses request, IdHistory history, Consumer<StoredAttempt> action) {
+        for (long from = request.fromPosition(); from < request.endPosition(); ) {
+            RowSearch.Found<StoredAttempt> found =
+                    history.search().attempts(windowOf(request.entry()), from, request.endPosition(), ROWS_A_STEP);
+            found.rows().stream()
+                    .filter(stored -> stored.decision() == Decision.CLICK)
+                    .forEachOrdered(action);
+            from = found.nextPosition();
+        }
+    }
+
+    private CompletableFuture<List<Judged>> withVerdicts(List<StoredAttempt> clicks) {
+        List<Judged> judged = new ArrayList<>();
+        CompletableFuture<?> turns = CompletableFuture.completedFuture(null);
+        for (int first = 0; first < clicks.size(); first += IDS_PER_TURN) {
+            List<StoredAttempt> turn = clicks.subList(first, Math.min(clicks.size(), first + IDS_PER_TURN));
+            turns = turns.thenRunAsync(
+                    () -> turn.stream()
+                            .map(click -> new Judged(
+                                    click,
+                                    machine.verdictStory(click.attempt().clickId())
+                                            .verdicts()))
+                            .filter(each -> !each.verdicts().isEmpty())
+                            .forEachOrdered(judged::add),
+                    context.loop());
+        }
+        return turns.thenApply(_ -> judged);
+    }
+
+    private Change counted(StoredAttempt click) {
+        boolean late = ClickRules.isLate(click.attempt().eventTimeMs(), click.stampMs());
+        return change(late ? Change.Kind.LATE : Change.Kind.ON_TIME, click.position(), click.stampMs(), click, null);
+    }
+
+    private Stream<Change> flips(Judged judged, IdHistory history) {
+        StoredAttempt click = judged.click();
+        return VoidReplay.flips(
+                        judged.verdicts(), click.position(), click.stampMs(), stored -> finds(stored, click, history))
+                .stream()
+                .map(flip -> change(
+                        flip.voids() ? Change.Kind.VOID : Change.Kind.REINSTATE,
+                        flip.position(),
+                        flip.stampMs(),
+                        click,
+                        flip.verdict()));
+    }
+
+    /** Whether a void that found a click found this earlier one, and not another with the same id. */
+    private static boolean finds(StoredVerdict stored, StoredAttempt click, IdHistory history) {
+        String clickId = click.attempt().clickId();
+        Long namedMs = stored.verdict().eventTimeMs();
+        if (namedMs != null && namedMs >= stored.stampMs() - ClickRules.VERDICT_REACH_MS) {
+            ClickKey key = new ClickKey(clickId, namedMs);
+            StoredAttempt named = namedMs == click.attempt().eventTimeMs()
+                    ? click
+                    : history.clicks(List.of(key)).get(key);
+            if (named != null && named.position() < stored.position()) {
+                return named.position() == click.position();
+            }
+        }
+        // An id is new again only after the horizon.
+        long reusableMs = click.stampMs() + ClickRules.HORIZON_MS + 1;
+        return stored.stampMs() < reusableMs
+                || history.attempts(clickId, reusableMs, stored.stampMs(), Stories.MAX_ATTEMPTS).stream()
+                        .noneMatch(later -> later.decision() == Decision.CLICK && later.position() < stored.position());
+    }
+
+    private Change change(
+            Change.Kind kind, long position, long stampMs, StoredAttempt click, @Nullable StoredVerdict verdict) {
+        BillingCalendar calendar = context.spec().calendar();
+        int period = Math.max(calendar.periodOf(click.attempt().eventTimeMs()), calendar.firstUncutPeriod(stampMs));
+        return new Change(kind, position, stampMs, period, click.attempt(), click.stampMs(), verdict);
+    }
+
+    private static ClickFilter windowOf(LedgerEntry entry) {
+        return new ClickFilter(
+                entry.advertiserId(),
+                entry.adId(),
+                null,
+                entry.windowStartMs(),
+                entry.windowStartMs() + ClickRules.WINDOW_MS);
+    }
+}

@@ -1,0 +1,102 @@
+package clickledger.server.billing;
+
+import clickledger.core.ledger.EntryReads;
+import clickledger.core.ledger.Page;
+import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Role;
+import clickledger.server.api.LedgerRoutes.Entry;
+import clickledger.server.api.NodeServices;
+import clickledger.server.http.Call;
+import clickledger.server.http.Cursors;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Route;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The feed of all ledger entries. Its cursor holds a place in each ledger shard's own feed, and no node keeps any. */
+public final class FeedRoute {
+    private final NodeServices node;
+
+    /**
+     * A page of the feed.
+     *
+     * @param nextCursor never null, since the feed has no end
+     * @param watermark null unless caught up; then every change stamped before it is in this page or an earlier one
+     */
+    record Feed(
+            List<Entry> entries,
+            String nextCursor,
+            boolean caughtUp,
+            @Nullable Instant watermark) {}
+
+    /** Shards take turns, from {@code nextShard}, so that a busy one starves no other. An empty place is the start. */
+    record FeedCursor(String clusterId, int nextShard, List<String> places) {}
+
+    public FeedRoute(NodeServices node) {
+        this.node = node;
+    }
+
+    public Route route() {
+        return Route.get("/v1/feed", "Every ledger entry exactly once, from where a cursor left off")
+                .allow(Role.FINANCE)
+                .paged()
+                .json(Feed.class, this::feed);
+    }
+
+    private CompletableFuture<Feed> feed(Call call) {
+        int shards = node.spec().ledgerShards();
+        FeedCursor cursor = Objects.requireNonNullElse(
+                call.cursor(FeedCursor.class),
+                new FeedCursor(node.spec().clusterId(), 0, Collections.nCopies(shards, "")));
+        // A restored cluster has a new identity, and may number its later entries differently.
+        if (!node.spec().clusterId().equals(cursor.clusterId())
+                || cursor.places().size() != shards) {
+            throw Problem.invalid("cursor is from the feed of another cluster");
+        }
+        return new Reading(cursor, call.limit()).fill();
+    }
+
+    /** One request's way through the shards. */
+    private final class Reading {
+        private final List<Entry> entries = new ArrayList<>();
+        private final List<String> places;
+        private final int limit;
+        private int shard;
+        private int asked;
+        private boolean caughtUp = true;
+        private long watermarkMs = Long.MAX_VALUE;
+
+        Reading(FeedCursor cursor, int limit) {
+            this.limit = limit;
+            places = new ArrayList<>(cursor.places());
+            shard = Math.floorMod(cursor.nextShard(), places.size());
+        }
+
+        CompletableFuture<Feed> fill() {
+            if (asked == places.size() || entries.size() == limit) {
+                boolean atEnd = caughtUp && asked == places.size();
+                String next = Objects.requireNonNull(
+                        Cursors.encode(new FeedCursor(node.spec().clusterId(), shard, places)));
+                return CompletableFuture.completedFuture(
+                        new Feed(entries, next, atEnd, atEnd ? Instant.ofEpochMilli(watermarkMs) : null));
+            }
+            String place = places.get(shard);
+            Page page = new Page(limit - entries.size(), place.isEmpty() ? null : place);
+            return node.ask(ShardId.ledger(shard), new EntryReads.ReadFeed(page))
+                    .thenComposeAsync(read -> {
+                        read.entries().forEach(entry -> entries.add(Entry.of(entry)));
+                        places.set(shard, read.nextCursor());
+                        caughtUp &= read.caughtUp();
+                        watermarkMs = Math.min(watermarkMs, read.watermarkMs());
+                        shard = (shard + 1) % places.size();
+                        asked++;
+                        return fill();
+                    });
+        }
+    }
+}

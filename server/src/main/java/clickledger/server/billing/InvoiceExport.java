@@ -1,0 +1,211 @@
+package clickledger.server.billing;
+
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.Page;
+import clickledger.core.periods.Seal;
+import clickledger.core.replica.ShardId;
+import clickledger.server.api.NodeServices;
+import clickledger.server.http.Csv;
+import clickledger.server.http.Download;
+import clickledger.server.http.Id;
+import clickledger.server.http.Json;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a sealed period's invoices, or all their lines, as one file. It holds nothing but sealed facts, so its bytes
+ * are the same every time. The last row is a control total, which is written only if the rows add up to the seal.
+ */
+final class InvoiceExport {
+    private static final int PAGE_ROWS = 10_000;
+    private static final List<String> INVOICE_COLUMNS = List.of(
+            "type",
+            "period",
+            "number",
+            "advertiser_id",
+            "currency",
+            "clicks",
+            "voided",
+            "cost_micros",
+            "rounding_micros",
+            "amount_due",
+            "amount",
+            "rows");
+    private static final List<String> LINE_COLUMNS = List.of(
+            "type",
+            "period",
+            "advertiser_id",
+            "ad_id",
+            "service_period",
+            "currency",
+            "clicks",
+            "voided",
+            "cost_micros",
+            "rows");
+
+    private final NodeServices node;
+    private final Seal seal;
+    private final Format format;
+    private final LocalDate period;
+    private Amounts total = Amounts.ZERO;
+    private BigInteger roundingMicros = BigInteger.ZERO;
+    private BigInteger amountDue = BigInteger.ZERO;
+    private long rows;
+
+    enum Format {
+        CSV(Csv.CONTENT_TYPE),
+        NDJSON("application/x-ndjson");
+
+        final String contentType;
+
+        Format(String contentType) {
+            this.contentType = contentType;
+        }
+    }
+
+    InvoiceExport(NodeServices node, Seal seal, Format format) {
+        this.node = node;
+        this.seal = seal;
+        this.format = format;
+        period = LocalDate.ofEpochDay(seal.period());
+    }
+
+    Download invoices() {
+        Download download = start(INVOICE_COLUMNS);
+        for (ShardId shard : node.spec().shards(ShardId.Kind.LEDGER)) {
+            long firstNumber = seal.ledgers().get(shard.index()).firstInvoiceNumber();
+            download.add(
+                    cursor -> node.ask(
+                            shard,
+                            new InvoiceReads.ListInvoices(seal.period(), firstNumber, new Page(PAGE_ROWS, cursor))),
+                    InvoiceReads.Invoices::nextCursor,
+                    page -> render(
+                            INVOICE_COLUMNS,
+                            page.invoices().stream().map(this::row).toList()));
+        }
+        return download.add(() -> end(
+                INVOICE_COLUMNS,
+                Arrays.asList(
+                        "total",
+                        period,
+                        null,
+                        null,
+                        seal.currency(),
+                        total.clicks(),
+                        total.voided(),
+                        total.costMicros(),
+                        roundingMicros,
+                        amountDue,
+                        amount(amountDue),
+                        rows)));
+    }
+
+    Download lines() {
+        Download download = start(LINE_COLUMNS);
+        for (ShardId shard : node.spec().shards(ShardId.Kind.LEDGER)) {
+            download.add(
+                    cursor -> node.ask(shard, new InvoiceReads.ListLines(seal.period(), new Page(PAGE_ROWS, cursor))),
+                    InvoiceReads.Lines::nextCursor,
+                    page -> render(
+                            LINE_COLUMNS, page.lines().stream().map(this::row).toList()));
+        }
+        return download.add(() -> end(
+                LINE_COLUMNS,
+                Arrays.asList(
+                        "total",
+                        period,
+                        null,
+                        null,
+                        null,
+                        seal.currency(),
+                        total.clicks(),
+                        total.voided(),
+                        total.costMicros(),
+                        rows)));
+    }
+
+    private List<@Nullable Object> row(InvoiceReads.Invoice invoice) {
+        Amounts billed = count(invoice.total());
+        roundingMicros = roundingMicros.add(invoice.roundingMicros());
+        amountDue = amountDue.add(invoice.amountDue());
+        return Arrays.asList(
+                "invoice",
+                period,
+                invoice.number(),
+                new Id(invoice.advertiserId()),
+                seal.currency(),
+                billed.clicks(),
+                billed.voided(),
+                billed.costMicros(),
+                invoice.roundingMicros(),
+                invoice.amountDue(),
+                amount(invoice.amountDue()),
+                null);
+    }
+
+    private List<@Nullable Object> row(InvoiceReads.Line line) {
+        Amounts billed = count(line.total());
+        return Arrays.asList(
+                "line",
+                period,
+                new Id(line.advertiserId()),
+                new Id(line.adId()),
+                LocalDate.ofEpochDay(line.servicePeriod()),
+                seal.currency(),
+                billed.clicks(),
+                billed.voided(),
+                billed.costMicros(),
+                null);
+    }
+
+    private Amounts count(Amounts billed) {
+        rows++;
+        total = total.plus(billed);
+        return billed;
+    }
+
+    private BigDecimal amount(BigInteger minorUnits) {
+        return new BigDecimal(minorUnits, node.spec().currencyDigits());
+    }
+
+    private Download start(List<String> columns) {
+        return format == Format.CSV ? new Download().add(() -> Csv.rows(List.of(columns))) : new Download();
+    }
+
+    private byte[] end(List<String> columns, List<@Nullable Object> control) {
+        if (total.clicks() != seal.clicks() || !total.costMicros().equals(seal.costMicros())) {
+            throw new IllegalStateException(
+                    "the invoices of " + period + " add up to " + total + ", which is not what was sealed");
+        }
+        return render(columns, List.of(control));
+    }
+
+    private byte[] render(List<String> columns, List<List<@Nullable Object>> page) {
+        if (format == Format.CSV) {
+            return Csv.rows(page);
+        }
+        ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        for (List<@Nullable Object> row : page) {
+            Map<String, Object> fields = new LinkedHashMap<>();
+            for (int column = 0; column < columns.size(); column++) {
+                Object value = row.get(column);
+                // A decimal goes out as text, so that no reader makes it floating point.
+                if (value != null) {
+                    fields.put(
+                            columns.get(column), value instanceof BigDecimal decimal ? decimal.toPlainString() : value);
+                }
+            }
+            lines.writeBytes(Json.write(fields));
+            lines.write('\n');
+        }
+        return lines.toByteArray();
+    }
+}

@@ -1,0 +1,94 @@
+package clickledger.server.explain;
+
+import clickledger.core.clicks.Change;
+import clickledger.core.clicks.ClickStory.StoredVerdict;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Role;
+import clickledger.server.billing.Money;
+import clickledger.server.http.Caller;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One click being counted, voided or reinstated.
+ *
+ * @param at the stamp of the change
+ * @param salt the click shard that counted it
+ */
+record Cause(
+        Change.Kind change,
+        Instant at,
+        String salt,
+        String clickId,
+        Instant eventTime,
+        Instant receivedAt,
+        long costMicros,
+        @Nullable String source,
+        @Nullable CausingVerdict verdict) {
+
+    static final List<String> COLUMNS = List.of(
+            "change",
+            "at",
+            "salt",
+            "click_id",
+            "event_time",
+            "received_at",
+            "source",
+            "cost_delta",
+            "verdict_id",
+            "reason",
+            "author");
+
+    /** Advertisers are not told who gave it. */
+    record CausingVerdict(
+            String verdictId,
+            Verdict.Action action,
+            @Nullable String reason,
+            Instant receivedAt,
+            @Nullable String author) {
+        static CausingVerdict of(StoredVerdict stored, Caller caller) {
+            Verdict verdict = stored.verdict();
+            String author = caller.role() == Role.ADVERTISER ? null : verdict.author();
+            return new CausingVerdict(
+                    verdict.verdictId(),
+                    verdict.action(),
+                    verdict.reason(),
+                    Instant.ofEpochMilli(stored.stampMs()),
+                    author);
+        }
+    }
+
+    static Cause of(Change change, ShardId shard, Caller caller) {
+        Attempt click = change.click();
+        return new Cause(
+                change.kind(),
+                Instant.ofEpochMilli(change.stampMs()),
+                shard.toString(),
+                click.clickId(),
+                Instant.ofEpochMilli(click.eventTimeMs()),
+                Instant.ofEpochMilli(change.clickStampMs()),
+                click.costMicros(),
+                click.source(),
+                change.verdict() == null ? null : CausingVerdict.of(change.verdict(), caller));
+    }
+
+    List<@Nullable Object> row() {
+        return Arrays.asList(
+                change,
+                at,
+                salt,
+                clickId,
+                eventTime,
+                receivedAt,
+                source,
+                Money.ofMicros(BigInteger.valueOf(change == Change.Kind.VOID ? -costMicros : costMicros)),
+                verdict == null ? null : verdict.verdictId(),
+                verdict == null ? null : verdict.reason(),
+                verdict == null ? null : verdict.author());
+    }
+}

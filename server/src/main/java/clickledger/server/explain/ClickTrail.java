@@ -1,0 +1,85 @@
+package clickledger.server.explain;
+
+import clickledger.core.clicks.Change;
+import clickledger.core.clicks.ChangeReads;
+import clickledger.core.clicks.ClickRules;
+import clickledger.core.ledger.EntryReads;
+import clickledger.core.model.Attempt;
+import clickledger.core.replica.ShardId;
+import clickledger.server.api.InvoiceRoutes.Invoice;
+import clickledger.server.api.LedgerRoutes.Entry;
+import clickledger.server.api.NodeServices;
+import clickledger.server.api.SealedInvoices;
+import clickledger.server.api.Seals;
+import clickledger.server.http.Caller;
+import clickledger.server.http.Id;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Goes from a click id to the entries that it changed, and the invoices that billed them. */
+record ClickTrail(NodeServices node, Seals seals, Caller caller) {
+    record ExplainedClick(String clickId, Id advertiserId, Id adId, Instant windowStart, List<BilledChange> changes) {}
+
+    /**
+     * Where one change went.
+     *
+     * @param entry null until it is published, and for a verdict that another cancelled within the same publish
+     * @param invoice null until the billing period is sealed
+     */
+    record BilledChange(
+            Cause cause,
+            LocalDate billingPeriod,
+            boolean published,
+            @Nullable Entry entry,
+            @Nullable Invoice invoice) {}
+
+    CompletableFuture<ExplainedClick> follow(String clickId, @Nullable Long eventTimeMs) {
+        ShardId shard = node.spec().clickShardOf(clickId);
+        return node.ask(shard, new ChangeReads.ReadChanges(clickId, eventTimeMs))
+                .thenCompose(found -> seals.oldestUnsealed(NodeServices.READ_TIMEOUT_MS)
+                        .thenCompose(open -> {
+                            Attempt click = found.changes().getFirst().click();
+                            List<CompletableFuture<BilledChange>> changes = found.changes().stream()
+                                    .map(change -> billed(change, shard, open.period()))
+                                    .toList();
+                            return CompletableFuture.allOf(changes.toArray(CompletableFuture<?>[]::new))
+                                    .thenApply(_ -> new ExplainedClick(
+                                            clickId,
+                                            new Id(click.advertiserId()),
+                                            new Id(click.adId()),
+                                            Instant.ofEpochMilli(ClickRules.windowStartMs(click.eventTimeMs())),
+                                            changes.stream()
+                                                    .map(CompletableFuture::resultNow)
+                                                    .toList()));
+                        }));
+    }
+
+    private CompletableFuture<BilledChange> billed(Change change, ShardId shard, int oldestUnsealed) {
+        Attempt click = change.click();
+        int minute = (int) (click.eventTimeMs() / ClickRules.WINDOW_MS);
+        CompletableFuture<Optional<Invoice>> invoice = change.billingPeriod() < oldestUnsealed
+                ? seals.of(change.billingPeriod())
+                        .thenCompose(seal -> SealedInvoices.find(node, seal, click.advertiserId()))
+                : CompletableFuture.completedFuture(Optional.empty());
+        return node.askLedger(
+                        click.advertiserId(),
+                        new EntryReads.ReadEntriesAt(
+                                click.advertiserId(), click.adId(), minute, shard.index(), change.position()))
+                .thenCombine(
+                        invoice,
+                        (at, billedOn) -> new BilledChange(
+                                Cause.of(change, shard, caller),
+                                LocalDate.ofEpochDay(change.billingPeriod()),
+                                at.published(),
+                                at.entries().stream()
+                                        .filter(change::isSummedInto)
+                                        .map(Entry::of)
+                                        .findAny()
+                                        .orElse(null),
+                                billedOn.orElse(null)));
+    }
+}

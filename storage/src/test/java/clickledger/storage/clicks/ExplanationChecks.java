@@ -1,0 +1,85 @@
+package clickledger.storage.clicks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.Change;
+import clickledger.core.clicks.ChangeReads;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.DeltaRows;
+import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.Reason;
+import clickledger.core.model.Attempt;
+import clickledger.testkit.CountingModel;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The changes that a shard finds again, compared with the model's and with the batches that it sent. */
+record ExplanationChecks(LoneShard shard, CountingModel model, long nowMs) {
+    void eachClicksChangesAreTheModels() {
+        for (Attempt click : model.changes().stream()
+                .map(CountingModel.Change::click)
+                .distinct()
+                .toList()) {
+            if (isInReach(click.eventTimeMs())) {
+                assertThat(shard.call(new ChangeReads.ReadChanges(click.clickId(), click.eventTimeMs()))
+                                .changes())
+                        .extracting(change -> List.of(change.kind().name(), change.stampMs(), change.billingPeriod()))
+                        .as("%s", click)
+                        .isEqualTo(model.changes().stream()
+                                .filter(change -> change.click().equals(click))
+                                .map(change -> List.of(change.kind().name(), change.stampMs(), change.billingPeriod()))
+                                .toList());
+            }
+        }
+    }
+
+    void eachBatchIsTheSumOfItsCauses(List<DeltaBatch> batches) {
+        long fromPosition = 0;
+        for (DeltaBatch batch : batches) {
+            for (Map.Entry<LedgerEntry, Amounts> sum : entriesOf(batch).entrySet()) {
+                if (isInReach(sum.getKey().windowStartMs())) {
+                    ChangeReads.Causes causes = shard.call(
+                            new ChangeReads.ReadCauses(sum.getKey(), fromPosition, batch.endPosition(), 0, 100));
+                    assertThat(causes.total()).as("%s", sum.getKey()).isEqualTo(sum.getValue());
+                    assertThat(causes.listed())
+                            .hasSize((int) causes.count())
+                            .extracting(Change::position)
+                            .isSorted();
+                }
+            }
+            fromPosition = batch.endPosition();
+        }
+    }
+
+    private boolean isInReach(long eventTimeMs) {
+        return eventTimeMs >= nowMs - CountingModel.REACH_MS;
+    }
+
+    /** The entries that the batch would make if it were published alone, with their figures apart. */
+    private static Map<LedgerEntry, Amounts> entriesOf(DeltaBatch batch) {
+        Map<LedgerEntry, Amounts> sums = new HashMap<>();
+        for (DeltaRows row = new DeltaRows(batch.rows()); row.next(); ) {
+            boolean verdict = row.kind() == DeltaRows.VOID || row.kind() == DeltaRows.REINSTATE;
+            Reason reason = verdict ? Reason.FRAUD : row.kind() == DeltaRows.LATE ? Reason.LATE : Reason.ON_TIME;
+            Amounts counted =
+                    new Amounts(row.count(), verdict ? -row.count() : 0, BigInteger.valueOf(row.costMicros()));
+            LedgerEntry entry = new LedgerEntry(
+                    row.advertiserId(),
+                    row.adId(),
+                    row.minute() * CountingModel.MINUTE_MS,
+                    1,
+                    reason,
+                    Amounts.ZERO,
+                    Amounts.ZERO,
+                    row.billingPeriod(),
+                    1,
+                    batch.throughMs(),
+                    batch.throughMs());
+            sums.merge(entry, row.kind() == DeltaRows.VOID ? Amounts.ZERO.minus(counted) : counted, Amounts::plus);
+        }
+        return sums;
+    }
+}
