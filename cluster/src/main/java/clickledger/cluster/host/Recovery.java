@@ -35,6 +35,9 @@ final class Recovery {
     /** A copy that took longer than this has probably been overtaken by a newer checkpoint. */
     private static final long FRESH_COPY_MS = 2000;
 
+    /** A second damaged file within this time has them all read through, rather than found one restart at a time. */
+    private static final long DISTRUST_MS = 600_000;
+
     private static final int MAX_COPY_ROUNDS = 10;
 
     private final NodeServices services;
@@ -48,6 +51,7 @@ final class Recovery {
     private final Map<String, FileRef> present = new HashMap<>();
 
     private @Nullable String retirement;
+    private long distrustedUntilMs = NodeServices.elapsedMs();
     private long neededIndex = -1;
     private boolean newcomer;
 
@@ -159,12 +163,15 @@ final class Recovery {
             @Nullable Manifest manifest, FileCopier copier, DiskFileStore store, Replica.Factory factory) {
         present.clear();
         List<FileRef> lost = new ArrayList<>();
+        boolean readAll = !suspects.isEmpty() && NodeServices.elapsedMs() < distrustedUntilMs;
         Deque<FileRef> unchecked = new ArrayDeque<>(manifest == null ? List.of() : manifest.files());
         for (FileRef file = unchecked.poll(); file != null; file = unchecked.poll()) {
-            boolean readThrough = suspects.remove(file.name()) || file.name().endsWith(CheckpointPart.SUFFIX);
+            boolean readThrough =
+                    suspects.remove(file.name()) || readAll || file.name().endsWith(CheckpointPart.SUFFIX);
             boolean sound = readThrough ? folder.holdsIntact(file, pace) : folder.hasSizeOf(file);
             if (!sound) {
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());
+                distrustedUntilMs = NodeServices.elapsedMs() + DISTRUST_MS;
             }
             if (sound || copier.copyFromAny(file, 0)) {
                 present.put(file.name(), file);

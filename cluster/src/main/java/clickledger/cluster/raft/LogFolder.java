@@ -210,7 +210,10 @@ public final class LogFolder {
         OptionalLong stored = vote.read();
         if (stored.isPresent()) {
             // A copied checkpoint may be of a later term than any that this member has heard of.
-            return stored.getAsLong() / 2 >= lastTerm ? stored.getAsLong() : vote.abstain(lastTerm);
+            if (stored.getAsLong() / 2 < lastTerm) {
+                vote.abstain(lastTerm);
+            }
+            return stored.getAsLong();
         }
         if (mark.get().isEmpty() && (vote.exists() || !segments().isEmpty())) {
             throw damaged(vote.path(), "it is missing or unreadable");
