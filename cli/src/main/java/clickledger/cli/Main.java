@@ -6,6 +6,9 @@ import clickledger.cli.billing.CountsCommand;
 import clickledger.cli.billing.ExplainCommand;
 import clickledger.cli.billing.FeedCommand;
 import clickledger.cli.billing.InvoiceCommand;
+import clickledger.cli.backup.BackupCommand;
+import clickledger.cli.backup.GapCommand;
+import clickledger.cli.backup.RestoreCommand;
 import clickledger.cli.load.BenchCommand;
 import clickledger.cli.load.DemoCommand;
 import clickledger.cli.load.LoadCommand;
@@ -41,6 +44,9 @@ import picocli.CommandLine.ScopeType;
             FeedCommand.class,
             ExportCommand.class,
             VerifyCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            GapCommand.class,
             LoadCommand.class,
             BenchCommand.class,
             NodeCommand.class,

@@ -10,9 +10,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A finished {@code clickledger} command, run in this JVM. */
-record Ran(int exitCode, String out, String err) {
+public record Ran(int exitCode, String out, String err) {
     /** Splits {@code words} at spaces, and appends {@code more} as they are. */
-    static Ran clickledger(String words, Object... more) {
+    public static Ran clickledger(String words, Object... more) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
         int exitCode = Main.commandLine()
@@ -24,12 +24,12 @@ record Ran(int exitCode, String out, String err) {
         return new Ran(exitCode, out.toString(), err.toString());
     }
 
-    Ran succeeded() {
+    public Ran succeeded() {
         assertThat(exitCode).as("exit code, after:%n%s%s", err, out).isZero();
         return this;
     }
 
-    JsonNode lastLineAsJson() {
+    public JsonNode lastLineAsJson() {
         return new JsonMapper().readTree(out.lines().toList().getLast());
     }
 }

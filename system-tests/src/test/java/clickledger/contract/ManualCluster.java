@@ -28,10 +28,13 @@ public final class ManualCluster implements AutoCloseable {
     private Instant now;
 
     public ManualCluster(Path directory, String now, Map<String, String> settings) throws IOException {
-        Map<String, String> all = new HashMap<>(Map.of("memory.heap", "512m", "memory.ids", "64m"));
-        all.putAll(settings);
-        this.now = Instant.parse(now);
-        local = LocalCluster.create(directory, NODES, freePorts(), this.now, all);
+        this(create(directory, Instant.parse(now), settings), Instant.parse(now));
+    }
+
+    /** Starts a cluster that exists, and whose clock stands at {@code now}. */
+    public ManualCluster(LocalCluster local, Instant now) throws IOException {
+        this.local = local;
+        this.now = now;
         token = local.token();
         try {
             startAll();
@@ -39,6 +42,12 @@ public final class ManualCluster implements AutoCloseable {
             local.kill();
             throw e;
         }
+    }
+
+    private static LocalCluster create(Path directory, Instant now, Map<String, String> settings) throws IOException {
+        Map<String, String> all = new HashMap<>(Map.of("memory.heap", "512m", "memory.ids", "64m"));
+        all.putAll(settings);
+        return LocalCluster.create(directory, NODES, freePorts(), now, all);
     }
 
     public static ConditionFactory eventually() {

@@ -1,5 +1,8 @@
 package clickledger.simulation;
 
+import clickledger.core.outbox.HoldBatches;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
@@ -39,7 +42,8 @@ final class Faults {
                 this::changeLeader,
                 this::emptyDisk,
                 this::skewClock,
-                this::lowDisk);
+                this::lowDisk,
+                this::stepOfABackup);
         all.stream().filter(_ -> scheduler.chance(0.6)).forEach(mix::add);
         world.network().setTrouble(pick(List.of(0.0, 0.002, 0.02, 0.1)));
         strike(pick(List.of(600, 2000, 5000)));
@@ -132,6 +136,14 @@ final class Faults {
 
     private void lowDisk() {
         forAWhile(node -> node.setDiskLow(true), node -> node.setDiskLow(false));
+    }
+
+    private void stepOfABackup() {
+        ShardId shard = pick(world.spec().allShards());
+        if (shard.kind() == ShardId.Kind.CLICK) {
+            world.outside().callLeader(shard, new HoldBatches(random.nextInt(5000)), 1000);
+        }
+        world.outside().callLeader(shard, new SaveCheckpoint(), 1000);
     }
 
     private void forAWhile(Consumer<Node> begin, Consumer<Node> end) {

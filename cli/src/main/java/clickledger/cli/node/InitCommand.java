@@ -1,5 +1,7 @@
 package clickledger.cli.node;
 
+import clickledger.cli.backup.BackupFolder;
+import clickledger.cli.backup.Restore;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import java.io.IOException;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,6 +38,14 @@ public final class InitCommand implements Callable<Integer> {
             description = NodeAddress.DESCRIPTION)
     List<NodeAddress> nodes = new ArrayList<>();
 
+    @Option(names = "--from-backup", paramLabel = "DIR", description = "Go on from a backup; see docs/backup.md.")
+    @Nullable
+    Path backup;
+
+    @Option(names = "--snapshot", paramLabel = "NAME", description = "With --from-backup: which one (the newest).")
+    @Nullable
+    String snapshot;
+
     @Mixin
     CreationOptions creation = new CreationOptions();
 
@@ -49,7 +60,7 @@ public final class InitCommand implements Callable<Integer> {
         if (members.stream().map(Member::url).distinct().count() < members.size()) {
             throw new ConfigException("two nodes have the same host and port");
         }
-        Founding founding = Founding.of(members, creation.settings, creation.manualClock, false);
+        Founding founding = found(members);
         AdminFolder admin = AdminFolder.create(out.resolve("admin"), founding);
         PrintWriter report = command.commandLine().getOut();
         for (Member member : members) {
@@ -61,5 +72,17 @@ public final class InitCommand implements Callable<Integer> {
         report.printf("%s: the admin token and the certificate authority. Keep it off the nodes.%n", admin.directory());
         report.flush();
         return 0;
+    }
+
+    private Founding found(List<Member> members) throws IOException {
+        Founding fresh = Founding.of(members, creation.settings, creation.manualClock, false);
+        if (backup == null ? snapshot != null : creation.manualClock != null) {
+            throw new ConfigException("--snapshot needs --from-backup, and a backup brings its own kind of clock");
+        }
+        if (backup == null) {
+            return fresh;
+        }
+        Restore restore = Restore.of(new BackupFolder(backup), snapshot, creation.settings);
+        return new Founding(restore.define(fresh.definition()), fresh.adminToken(), fresh.settings());
     }
 }

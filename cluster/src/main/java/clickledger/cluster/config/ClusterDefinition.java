@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param founders the nodes that may bootstrap a shard's group, once
  * @param local whether it runs on one machine's loopback address, without TLS
  * @param settings the cluster settings as they were given
+ * @param origin where it was restored from, if it was
  */
 public record ClusterDefinition(
         ClusterSpec spec,
@@ -28,7 +29,12 @@ public record ClusterDefinition(
         List<Member> founders,
         byte[] adminTokenSha256,
         boolean local,
-        SortedMap<String, String> settings) {
+        SortedMap<String, String> settings,
+        @Nullable Origin origin) {
+
+    /** A snapshot in another cluster's backups. */
+    public record Origin(String clusterId, String snapshot) {}
+
     private static final int FORMAT = 1;
     private static final String FILE = "cluster.def";
 
@@ -73,7 +79,25 @@ public record ClusterDefinition(
                 new SecureRandom().nextLong(),
                 settings.get(Setting.SEGMENT_ROWS));
         return new ClusterDefinition(
-                spec, replicas, founders, adminTokenSha256, local, settings.texts(Setting.OF_CLUSTER));
+                spec, replicas, founders, adminTokenSha256, local, settings.texts(Setting.OF_CLUSTER), null);
+    }
+
+    /** This new cluster, with its own identity and nodes, going on from a snapshot of an old one. */
+    public ClusterDefinition continuing(ClusterSpec old, String snapshot) {
+        ClusterSpec same = new ClusterSpec(
+                spec.clusterId(),
+                old.createdAtMs(),
+                old.manualClock(),
+                old.calendar(),
+                old.currency(),
+                old.currencyDigits(),
+                old.clickShards(),
+                old.ledgerShards(),
+                old.salting(),
+                old.hashKey(),
+                old.segmentRows());
+        return new ClusterDefinition(
+                same, replicas, founders, adminTokenSha256, local, settings, new Origin(old.clusterId(), snapshot));
     }
 
     public Placement placement() {

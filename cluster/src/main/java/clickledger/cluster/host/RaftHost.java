@@ -238,7 +238,10 @@ public final class RaftHost implements ReplicaHost {
         if (founding == DiskIdentity.Founding.FOUNDER) {
             for (ShardId shard : placed) {
                 // A disk that has lost only its label must not found a shard for the second time.
-                if (!folder(shard).hasLog()) {
+                // Nor may one that a restore has missed found it with nothing; it joins once the others have.
+                boolean unseeded = services.config().definition().origin() != null
+                        && folder(shard).readManifest() == null;
+                if (!folder(shard).hasLog() && !unseeded) {
                     folder(shard).assume(PeerId.founder(services.config().spec().clusterId(), services.self()));
                 }
             }

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskIdentity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskIdentity.class);
+    private static final String LABEL_FILE = "disk.label";
     private static final int FORMAT = 1;
     private static final long TIMEOUT_MS = 1000;
     private static final int ROUNDS_PER_WITNESS_SAVE = 5;
@@ -55,7 +56,7 @@ public final class DiskIdentity implements AutoCloseable {
 
     public DiskIdentity(NodeConfig config, Transport transport, Executor blocking) throws IOException {
         this.transport = transport;
-        labelFile = config.dataDir().resolve("disk.label");
+        labelFile = config.dataDir().resolve(LABEL_FILE);
         label = readOrCreateLabel(config);
         witness = new Witness(config.configDir());
         marks = new MarkFile(config.configDir(), config.spec().allShards());
@@ -66,6 +67,11 @@ public final class DiskIdentity implements AutoCloseable {
                     ? CompletableFuture.supplyAsync(() -> saved(testimony), blocking)
                     : CompletableFuture.completedFuture(testimony);
         });
+    }
+
+    /** Whether a node has ever started on this folder. */
+    public static boolean isLabelled(Path dataDir) {
+        return Files.exists(dataDir.resolve(LABEL_FILE));
     }
 
     public boolean isBlank() {

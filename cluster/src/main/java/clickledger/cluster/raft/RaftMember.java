@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -242,6 +243,18 @@ public final class RaftMember implements AutoCloseable {
 
     static RaftGroupId groupOf(ShardId shard) {
         return RaftGroupId.valueOf(UUID.nameUUIDFromBytes(shard.toString().getBytes(StandardCharsets.US_ASCII)));
+    }
+
+    /** The place in a new group's log of a checkpoint that all its founders start from. */
+    public static LogBase seedBase(List<PeerId> founders) {
+        RaftConfigurationProto.Builder voters = RaftConfigurationProto.newBuilder();
+        raftPeers(founders).forEach(peer -> voters.addPeers(peer.getRaftPeerProto()));
+        LogEntryProto entry = LogEntryProto.newBuilder()
+                .setTerm(1)
+                .setIndex(0)
+                .setConfigurationEntry(voters)
+                .build();
+        return new LogBase(entry.getTerm(), 1, entry.toByteArray());
     }
 
     static List<RaftPeer> raftPeers(List<PeerId> peers) {

@@ -115,7 +115,7 @@ final class ClickMachine {
                 || ticksSinceCheckpoint >= maxTicks;
     }
 
-    /** Closes the batch and the segment, so that little else is left to save. Call it when, and only when, it is due. */
+    /** Closes the batch and the segment, so that little else is left to save. Call it only where the log says so. */
     State settle() {
         if (position > batchStartPosition) {
             closeBatch();

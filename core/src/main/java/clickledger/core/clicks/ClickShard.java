@@ -10,12 +10,14 @@ import clickledger.core.ids.RawSegment;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.outbox.HoldBatches;
 import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.verdicts.VerdictStore;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +54,7 @@ public final class ClickShard implements Replica {
         }
     }
 
+    private final ReplicaContext context;
     private final Archive archive;
     private final IdIndex ids;
     private final Outbox outbox;
@@ -67,7 +70,8 @@ public final class ClickShard implements Replica {
     }
 
     private ClickShard(ReplicaContext context, Builder parts, SavedShard saved) {
-        archive = new Archive(context, parts.archive(), saved.archive(), new ArchiveOwner(context));
+        this.context = context;
+        archive = new Archive(context, parts.archive(), saved.archive(), new ArchiveOwner());
         ids = parts.ids().open(context.spec(), context.files(), archive.rows(), saved.ids());
         VerdictStore verdicts =
                 parts.verdicts().open(context, saved.verdicts(), saved.machine().stampMs());
@@ -86,9 +90,14 @@ public final class ClickShard implements Replica {
     public Object apply(long index, byte[] bytes) {
         LogEntry entry = LogEntry.decode(bytes);
         Writes writes = entry.writes();
-        if (writes == null) {
-            archive.apply(Objects.requireNonNull(entry.listing()));
+        Listing listing = entry.listing();
+        if (listing != null) {
+            archive.apply(listing);
             return Done.DONE;
+        }
+        if (writes == null) {
+            checkpointer.capture(index, machine.settle());
+            return new SaveCheckpoint.Logged(index);
         }
         outbox.markDelivered(writes.delivered());
         Writes.Outcome outcome = machine.apply(writes);
@@ -115,6 +124,8 @@ public final class ClickShard implements Replica {
             case ChangeReads.ReadCauses read -> explainer.causes(read);
             case ChangeReads.ReadChanges read -> explainer.changes(read);
             case ReadClickStatus _ -> CompletableFuture.completedFuture(status());
+            case SaveCheckpoint _ -> context.propose(LogEntry.checkpoint().encode());
+            case HoldBatches hold -> outbox.hold(hold);
             default -> Objects.requireNonNullElseGet(searches.handle(request), () -> archive.handle(request));
         };
     }
@@ -143,12 +154,6 @@ public final class ClickShard implements Replica {
     }
 
     private final class ArchiveOwner implements Archive.Owner {
-        private final ReplicaContext context;
-
-        ArchiveOwner(ReplicaContext context) {
-            this.context = context;
-        }
-
         @Override
         public RawSegment segment(long number) {
             return ids.segment(number);

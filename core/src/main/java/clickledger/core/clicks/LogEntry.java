@@ -4,10 +4,14 @@ import clickledger.core.archive.Listing;
 import clickledger.core.io.Wire;
 import org.jspecify.annotations.Nullable;
 
-/** One entry of a click shard's log. It holds either writes or a listing of archive files. */
+/** One entry of a click shard's log. It holds writes or a listing of archive files; with neither, it asks for a checkpoint. */
 record LogEntry(
         int format, @Nullable Writes writes, @Nullable Listing listing) {
     private static final int FORMAT = 1;
+
+    static LogEntry checkpoint() {
+        return new LogEntry(FORMAT, null, null);
+    }
 
     static LogEntry of(Writes writes) {
         return new LogEntry(FORMAT, writes, null);

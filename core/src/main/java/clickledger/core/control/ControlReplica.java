@@ -1,5 +1,6 @@
 package clickledger.core.control;
 
+import clickledger.core.backup.GapKeeper;
 import clickledger.core.io.Wire;
 import clickledger.core.periods.ClusterClock;
 import clickledger.core.periods.Periods;
@@ -8,12 +9,14 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.tokens.TokenTable;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The control shard: several {@link Concern}s that share one log and one checkpoint. */
@@ -23,6 +26,10 @@ public final class ControlReplica implements Replica {
     private record Saved(int format, SortedMap<String, byte[]> concerns) {}
 
     private static final int FORMAT = 1;
+
+    /** Such an entry changes nothing, but a checkpoint follows it like any other. */
+    private static final String NO_CONCERN = "";
+
     private static final long CHECKPOINT_DELAY_MS = 10_000;
 
     private final ReplicaContext context;
@@ -41,16 +48,26 @@ public final class ControlReplica implements Replica {
         this.context = context;
         Map<String, byte[]> saved = checkpoint == null ? Map.of() : load(checkpoint);
         ClusterClock clock = add("clock", saved, ClusterClock::new);
-        add("periods", saved, (control, state) -> new Periods(control, state, clock));
+        GapKeeper gap = add(GapKeeper.NAME, saved, GapKeeper::new);
+        add("periods", saved, (control, state) -> new Periods(control, state, clock, gap::hindrance));
         add("tokens", saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse));
         new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
         saved.keySet().forEach(this::concern);
     }
 
+    /** A checkpoint's state, after a change to what its concerns have saved. For a restore. */
+    public static byte[] edit(Checkpoint checkpoint, Consumer<Map<String, byte[]>> change) {
+        SortedMap<String, byte[]> states = new TreeMap<>(load(checkpoint));
+        change.accept(states);
+        return Wire.encode(new Saved(FORMAT, states));
+    }
+
     @Override
     public Object apply(long index, byte[] bytes) {
         Entry entry = Wire.decode(bytes, Entry.class);
-        Object result = concern(entry.concern()).apply(entry.body());
+        Object result = entry.concern().equals(NO_CONCERN)
+                ? new SaveCheckpoint.Logged(index)
+                : concern(entry.concern()).apply(entry.body());
         appliedIndex = index;
         planCheckpoint();
         return result;
@@ -63,6 +80,9 @@ public final class ControlReplica implements Replica {
 
     @Override
     public CompletableFuture<?> handle(Request<?> request) {
+        if (request instanceof SaveCheckpoint) {
+            return context.propose(Wire.encode(new Entry(NO_CONCERN, new byte[0])));
+        }
         for (Concern concern : concerns.values()) {
             CompletableFuture<?> answer = concern.handle(request);
             if (answer != null) {

@@ -2,6 +2,7 @@ package clickledger.core.outbox;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
@@ -22,6 +23,10 @@ public final class Outbox {
             return new State(Collections.nCopies(ledgerShards, Lane.State.EMPTY));
         }
 
+        public List<Long> delivered() {
+            return lanes.stream().map(Lane.State::delivered).toList();
+        }
+
         public List<FileRef> files() {
             return lanes.stream().flatMap(lane -> lane.files().stream()).toList();
         }
@@ -30,6 +35,8 @@ public final class Outbox {
     private final ReplicaContext context;
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Courier> couriers = new ArrayList<>();
+
+    private long heldUntilMs = Long.MIN_VALUE;
 
     public Outbox(ReplicaContext context, State state) {
         this.context = context;
@@ -51,9 +58,18 @@ public final class Outbox {
         couriers.forEach(courier -> courier.lead(leading));
     }
 
-    /** How far each ledger shard is known to be, for the leader to log. */
+    /** How far each ledger shard is known to be, for the leader to log; nothing during a {@link #hold}. */
     public long[] acknowledged() {
-        return couriers.stream().mapToLong(Courier::acknowledged).toArray();
+        return context.loop().elapsedMs() < heldUntilMs
+                ? new long[0]
+                : couriers.stream().mapToLong(Courier::acknowledged).toArray();
+    }
+
+    public CompletableFuture<Done> hold(HoldBatches hold) {
+        return context.readBarrier().thenApply(done -> {
+            heldUntilMs = context.loop().elapsedMs() + hold.forMs();
+            return done;
+        });
     }
 
     /** Applies what a leader logged of {@link #acknowledged}. */

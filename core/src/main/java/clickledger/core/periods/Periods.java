@@ -12,7 +12,9 @@ import clickledger.core.replica.Request;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +27,14 @@ public final class Periods implements Concern {
     private final ControlContext control;
     private final ClusterSpec spec;
     private final ClusterClock clock;
+    private final Supplier<Optional<String>> hindrance;
     private final List<Seal> seals = new ArrayList<>();
     private @Nullable Sealer sealer;
 
-    public Periods(ControlContext control, byte @Nullable [] saved, ClusterClock clock) {
+    /** No period starts to seal while {@code hindrance} names something to wait for. */
+    public Periods(
+            ControlContext control, byte @Nullable [] saved, ClusterClock clock, Supplier<Optional<String>> hindrance) {
+        this.hindrance = hindrance;
         this.control = control;
         this.spec = control.replica().spec();
         this.clock = clock;
@@ -68,7 +74,9 @@ public final class Periods implements Concern {
         if (sealer != null) {
             sealer.stop();
         }
-        sealer = leading ? new Sealer(control, clock, firstUnsealed(), seals.isEmpty() ? null : seals.getLast()) : null;
+        sealer = leading
+                ? new Sealer(control, clock, hindrance, firstUnsealed(), seals.isEmpty() ? null : seals.getLast())
+                : null;
         if (sealer != null) {
             control.replica().loop().execute(sealer::start);
         }

@@ -14,7 +14,9 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class Sealer {
     private final ControlContext control;
     private final ReplicaContext context;
     private final ClusterClock clock;
+    private final Supplier<Optional<String>> hindrance;
     private final int period;
     private final @Nullable Seal previous;
     private final Waits waits;
@@ -42,7 +45,13 @@ final class Sealer {
     private boolean prepared;
     private boolean stopped;
 
-    Sealer(ControlContext control, ClusterClock clock, int period, @Nullable Seal previous) {
+    Sealer(
+            ControlContext control,
+            ClusterClock clock,
+            Supplier<Optional<String>> hindrance,
+            int period,
+            @Nullable Seal previous) {
+        this.hindrance = hindrance;
         this.control = control;
         this.context = control.replica();
         this.clock = clock;
@@ -63,7 +72,7 @@ final class Sealer {
         }
         BillingCalendar calendar = context.spec().calendar();
         long leftMs = calendar.cutMs(period) - clock.nowMs().orElse(0);
-        if (leftMs <= 0) {
+        if (leftMs <= 0 && hindrance.get().isEmpty()) {
             waits.until("the recount and the ledger to agree", this::round);
             return;
         }
@@ -81,7 +90,7 @@ final class Sealer {
 
     List<String> waitingFor() {
         List<String> steps = waits.describe();
-        return steps.isEmpty() ? List.of("the recount to start") : steps;
+        return steps.isEmpty() ? List.of(hindrance.get().orElse("the recount to start")) : steps;
     }
 
     private CompletableFuture<Object> round() {

@@ -154,13 +154,6 @@ final class AuditRoutes {
     }
 
     private ShardId shard(Call call, ShardId.Kind kind) {
-        String name = call.text("shard");
-        List<ShardId> shards = node.spec().shards(kind);
-        return shards.stream()
-                .filter(shard -> shard.toString().equals(name))
-                .findAny()
-                .orElseThrow(() -> new Refusal(
-                        Refusal.Code.NOT_FOUND,
-                        "shard must be one of " + shards.getFirst() + " to " + shards.getLast()));
+        return node.shardNamed(call.text("shard"), node.spec().shards(kind));
     }
 }

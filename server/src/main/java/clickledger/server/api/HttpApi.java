@@ -85,6 +85,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new TokenRoutes(node, tokens).routes());
         routes.addAll(new NodeRoutes(node).routes());
         routes.add(Health.route(node, seals));
+        routes.addAll(new BackupRoutes(node).routes());
         routes.addAll(moreRoutes);
         routes.add(new MetricsRoute(node, seals).route());
         return OpenApi.describing(routes);

@@ -3,6 +3,7 @@ package clickledger.server.api;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Transport;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
@@ -28,6 +29,16 @@ public record NodeServices(
 
     public int self() {
         return transport.self();
+    }
+
+    /** Fails with {@code NOT_FOUND} unless the name is that of one of the shards. */
+    ShardId shardNamed(String name, List<ShardId> shards) {
+        return shards.stream()
+                .filter(shard -> shard.toString().equals(name))
+                .findAny()
+                .orElseThrow(() -> new Refusal(
+                        Refusal.Code.NOT_FOUND,
+                        "shard must be one of " + shards.getFirst() + " to " + shards.getLast()));
     }
 
     /** Asks a shard's leader on behalf of a waiting client. */

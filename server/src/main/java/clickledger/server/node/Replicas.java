@@ -19,6 +19,9 @@ import java.util.Map;
 
 /** Joins each kind of shard's logic with its storage. */
 public final class Replicas {
+    /** The name under which the control shard saves the cluster's nodes. */
+    public static final String ROSTER = "roster";
+
     private Replicas() {}
 
     public static Replica.Factory factory(NodeConfig config, ShardId shard) {
@@ -34,7 +37,7 @@ public final class Replicas {
                         context,
                         checkpoint,
                         Map.of(
-                                "roster",
+                                ROSTER,
                                 (control, saved) ->
                                         new RosterKeeper(control, saved, Roster.founding(config.definition()))));
         };

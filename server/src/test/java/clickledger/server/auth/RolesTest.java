@@ -61,6 +61,14 @@ class RolesTest {
             POST /v1/nodes/{node}/address: operator
             POST /v1/nodes/{node}/duty: operator
             POST /v1/replicas: operator
+            GET /v1/backup/spec: operator
+            POST /v1/backup/hold: operator
+            GET /v1/backup/shards/{shard}: operator
+            POST /v1/backup/shards/{shard}/checkpoint: operator
+            GET /v1/backup/shards/{shard}/checkpoint: operator
+            GET /v1/backup/shards/{shard}/files/{name}: operator
+            GET /v1/gap: operator
+            POST /v1/gap: operator
             POST /v1/tokens: operator
             GET /v1/tokens: operator
             DELETE /v1/tokens/{name}: operator

@@ -15,5 +15,8 @@ sealed interface LedgerCommand {
 
     record Correct(int period, int round, long basedOn, List<Adjustment> adjustments) implements LedgerCommand {}
 
+    /** Publishes what is pending, and takes a checkpoint. */
+    record Save() implements LedgerCommand {}
+
     record Close(int period, long adjustments) implements LedgerCommand {}
 }

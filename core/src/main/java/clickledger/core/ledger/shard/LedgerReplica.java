@@ -5,15 +5,20 @@ import clickledger.core.io.Wire;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.SourcePosition;
 import clickledger.core.ledger.shard.LedgerCommand.Close;
 import clickledger.core.ledger.shard.LedgerCommand.Correct;
 import clickledger.core.ledger.shard.LedgerCommand.Gather;
 import clickledger.core.ledger.store.RunStore;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +60,11 @@ public final class LedgerReplica implements Replica {
                 context, stores.apply(context.files()), limits, LedgerCheckpoint.of(context.spec(), checkpoint));
     }
 
+    /** How far a checkpoint has applied each click shard's batches. */
+    public static List<SourcePosition> sources(ClusterSpec spec, Checkpoint checkpoint) {
+        return LedgerCheckpoint.of(spec, checkpoint).positions().sources();
+    }
+
     @Override
     public Object apply(long index, byte[] entry) {
         commandsSinceCheckpoint++;
@@ -73,6 +83,11 @@ public final class LedgerReplica implements Replica {
                     books.publish(positions.adjust(correct.period(), correct.round(), correct.adjustments()));
                     checkpointIfDue(index);
                 }
+            }
+            case LedgerCommand.Save _ -> {
+                publish();
+                checkpoint(index);
+                return new SaveCheckpoint.Logged(index);
             }
             case Close close -> {
                 if (positions.standsAt(close.period(), close.adjustments())
@@ -94,10 +109,14 @@ public final class LedgerReplica implements Replica {
         if (positions.appliedBytes() - checkpointed.appliedBytes() >= limits.checkpointBytes()
                 || positions.publishes() - checkpointed.publishes() >= limits.checkpointPublishes()
                 || commandsSinceCheckpoint >= limits.checkpointCommands()) {
-            checkpointed = positions.save();
-            commandsSinceCheckpoint = 0;
-            books.checkpoint(index, checkpointed);
+            checkpoint(index);
         }
+    }
+
+    private void checkpoint(long index) {
+        checkpointed = positions.save();
+        commandsSinceCheckpoint = 0;
+        books.checkpoint(index, checkpointed);
     }
 
     @Override
@@ -127,6 +146,7 @@ public final class LedgerReplica implements Replica {
                     leadersIntake();
                     yield sealing.close(close);
                 }
+                case SaveCheckpoint _ -> context.propose(Wire.encode(new LedgerCommand.Save()));
                 case ListSealedFiles(int period) ->
                     CompletableFuture.completedFuture(new ListSealedFiles.Found(books.filesThrough(period)));
                 default -> reads.handle(request);

@@ -1,0 +1,148 @@
+package clickledger.cli.backup;
+
+import clickledger.client.ApiException;
+import clickledger.client.ClickLedgerClient;
+import clickledger.client.http.Response;
+import clickledger.cluster.config.ConfigException;
+import clickledger.core.backup.Snapshot;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Wire;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Takes one backup of a running cluster. It first copies the files of the checkpoints that exist, which may take hours.
+ * Then a short round takes new checkpoints that fit together, and copies the little that they add. Nothing is pinned, so
+ * a round starts again if a replica drops a file under it.
+ */
+final class Backup {
+    record Result(String snapshot, String completeThrough, long copiedFiles, long copiedBytes) {}
+
+    private static final int MAX_ROUNDS = 8;
+    private static final int HOLD_SECONDS = 120;
+
+    private final ClickLedgerClient client;
+    private final BackupFolder folder;
+    private final Consumer<String> progress;
+    private long copiedFiles;
+    private long copiedBytes;
+
+    Backup(ClickLedgerClient client, BackupFolder folder, Consumer<String> progress) {
+        this.client = client;
+        this.folder = folder;
+        this.progress = progress;
+    }
+
+    /** With {@code recheck} it reads the files that the folder has already, and fetches the damaged ones again. */
+    Result take(int keep, boolean recheck) throws IOException {
+        ClusterSpec spec = readSpec();
+        try (Closeable _ = folder.lock()) {
+            if (!folder.snapshots().isEmpty()
+                    && !folder.read(folder.newest()).spec().clusterId().equals(spec.clusterId())) {
+                throw new ConfigException(folder.directory() + " holds the backups of another cluster");
+            }
+            for (ShardId shard : spec.allShards()) {
+                new ShardSource(client, shard).checkpoint(0).ifPresent(existing -> copyFiles(shard, existing, recheck));
+                progress.accept("copied " + shard + " as of its last checkpoint");
+            }
+            Snapshot snapshot = fittingSnapshot(spec);
+            String name = folder.add(snapshot);
+            folder.prune(keep);
+            return new Result(
+                    name, Instant.ofEpochMilli(snapshot.completeThroughMs()).toString(), copiedFiles, copiedBytes);
+        }
+    }
+
+    private ClusterSpec readSpec() {
+        Response answer = client.request("GET", "/v1/backup/spec", null);
+        if (answer.status() != 200) {
+            throw ApiException.of(answer);
+        }
+        return Wire.decode(answer.body(), ClusterSpec.class);
+    }
+
+    private Snapshot fittingSnapshot(ClusterSpec spec) throws IOException {
+        for (int round = 1; ; round++) {
+            Map<ShardId, Checkpoint> taken = new HashMap<>();
+            Optional<String> problem = takeAll(spec, ShardId.Kind.CONTROL, taken);
+            try {
+                problem = problem.isPresent() ? problem : takeAll(spec, ShardId.Kind.LEDGER, taken);
+                problem = problem.isPresent() ? problem : takeAll(spec, ShardId.Kind.CLICK, taken);
+            } finally {
+                hold(0);
+            }
+            if (problem.isEmpty()) {
+                Snapshot snapshot = new Snapshot(
+                        spec, spec.allShards().stream().map(taken::get).toList());
+                problem = snapshot.misfit();
+                if (problem.isEmpty()) {
+                    return snapshot;
+                }
+            }
+            if (round == MAX_ROUNDS) {
+                throw new IOException("gave up after " + round + " rounds: " + problem.get());
+            }
+            progress.accept("starting the last round again: " + problem.get());
+        }
+    }
+
+    /** Takes and copies new checkpoints of all shards of a kind, and says what went wrong. */
+    private Optional<String> takeAll(ClusterSpec spec, ShardId.Kind kind, Map<ShardId, Checkpoint> taken)
+            throws IOException {
+        for (ShardId shard : spec.shards(kind)) {
+            if (kind != ShardId.Kind.CONTROL) {
+                hold(HOLD_SECONDS);
+            }
+            ShardSource source = new ShardSource(client, shard);
+            Checkpoint checkpoint = source.awaitCheckpoint(source.requestCheckpoint());
+            taken.put(shard, checkpoint);
+            List<FileRef> lacking = copyFiles(shard, checkpoint, false);
+            if (!lacking.isEmpty()) {
+                return Optional.of("no replica of " + shard + " gives "
+                        + lacking.getFirst().name());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void hold(int seconds) {
+        client.postRepeatable("/v1/backup/hold", Map.of("seconds", seconds));
+    }
+
+    /** Returns the files that it could not get. */
+    private List<FileRef> copyFiles(ShardId shard, Checkpoint checkpoint, boolean recheck) {
+        ShardSource source = new ShardSource(client, shard);
+        try (BackedUpFiles files = folder.files(shard)) {
+            List<FileRef> lacking = copy(source, checkpoint.files(), files, recheck);
+            return lacking.isEmpty() ? copy(source, files.namedBy(checkpoint.files()), files, recheck) : lacking;
+        }
+    }
+
+    private List<FileRef> copy(ShardSource source, List<FileRef> wanted, BackedUpFiles files, boolean recheck) {
+        return wanted.stream()
+                .filter(file -> !files.has(file, recheck))
+                .filter(file -> source.nodes().stream().noneMatch(node -> tryCopy(source, node, file, files)))
+                .toList();
+    }
+
+    private boolean tryCopy(ShardSource source, int node, FileRef file, BackedUpFiles files) {
+        try {
+            files.add(file, out -> source.download(node, file, out));
+            copiedFiles++;
+            copiedBytes += file.sizeBytes();
+            return true;
+        } catch (IOException | DamagedFileException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package clickledger.cli.backup;
+
+import clickledger.cli.api.Output;
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "restore", description = "Fill a new node, or a new local cluster, from a backup.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class RestoreCommand implements Callable<Integer> {
+    record Result(String snapshot, String oldClusterId, String completeThrough) {}
+
+    @Mixin
+    private Output output;
+
+    @Option(names = "--from", required = true, paramLabel = "DIR", description = "The folder of the backups.")
+    private Path from;
+
+    @Option(names = "--config", paramLabel = "DIR", description = "A node's folder, written by init --from-backup.")
+    private @Nullable Path configDir;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Instead: the folder of a local cluster to create.")
+    private @Nullable Path localDir;
+
+    @Option(names = "--snapshot", paramLabel = "NAME", description = "With --dir: which one (the newest).")
+    private @Nullable String snapshot;
+
+    @Option(names = "--nodes", defaultValue = "3", paramLabel = "N", description = "With --dir: how many (3).")
+    private int nodes;
+
+    @Option(names = "--port", defaultValue = "7400", paramLabel = "PORT", description = "With --dir: the first (7400).")
+    private int port;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "With --dir: a setting of the nodes.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
+    @Override
+    public Integer call() throws IOException {
+        Restore restore;
+        if (localDir != null && configDir == null) {
+            restore = createLocal(localDir);
+        } else if (configDir != null && localDir == null && snapshot == null && settings.isEmpty()) {
+            NodeConfig config = NodeConfig.read(configDir);
+            restore = Restore.forNode(new BackupFolder(from), config);
+            restore.seed(config);
+        } else {
+            throw new ConfigException("give either --dir, or --config without --snapshot and --set");
+        }
+        String through =
+                Instant.ofEpochMilli(restore.snapshot().completeThroughMs()).toString();
+        output.report(
+                new Result(restore.name(), restore.snapshot().spec().clusterId(), through),
+                done -> output.line(
+                        "Restored snapshot %s, which is complete up to %s. The cluster seals nothing until you have"
+                                + " started it and accepted that with: clickledger gap",
+                        done.snapshot(), through));
+        return 0;
+    }
+
+    private Restore createLocal(Path directory) throws IOException {
+        Restore restore = Restore.of(new BackupFolder(from), snapshot, settings);
+        for (LocalNode node :
+                LocalCluster.create(directory, nodes, port, null, settings).nodes()) {
+            restore.define(NodeConfig.read(node.configDir()).definition()).write(node.configDir());
+        }
+        for (LocalNode node : LocalCluster.open(directory).nodes()) {
+            restore.seed(NodeConfig.read(node.configDir()));
+        }
+        return restore;
+    }
+}

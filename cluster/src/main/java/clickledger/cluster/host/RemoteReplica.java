@@ -1,0 +1,27 @@
+package clickledger.cluster.host;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads one node's stored checkpoint and files of a shard, as a replica that catches up does. */
+public record RemoteReplica(Shards shards, ShardId shard, int node) {
+    public static final int PIECE_BYTES = FileSource.CHUNK_BYTES;
+
+    private static final long TIMEOUT_MS = 4000;
+
+    /** Fails with {@code NOT_FOUND} if there is none yet. */
+    public CompletableFuture<Checkpoint> checkpoint() {
+        return shards.callNode(node, new FileSource.ReadManifest(shard), TIMEOUT_MS)
+                .thenApply(Manifest::checkpoint);
+    }
+
+    /** Unchecked. Fails with {@code NOT_FOUND} if the node has no file of that name and size. */
+    public CompletableFuture<byte[]> piece(String name, long sizeBytes, long offset) {
+        return shards.callNode(
+                        node, new FileSource.ReadChunk(shard, new FileRef(name, sizeBytes, 0), offset), TIMEOUT_MS)
+                .thenApply(FileSource.Chunk::bytes);
+    }
+}

@@ -1,0 +1,20 @@
+package clickledger.core.backup;
+
+import clickledger.core.replica.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a restored cluster may lack: whatever the old one confirmed from {@code completeThroughMs} on.
+ *
+ * @param acceptedBy the name of the operator's token; until there is one, nothing is sealed
+ */
+public record Gap(
+        String oldClusterId,
+        long completeThroughMs,
+        @Nullable String acceptedBy) {
+    /** Asks the control shard's leader. {@code NOT_FOUND} if the cluster was not restored. */
+    public record Read() implements Request<Gap> {}
+
+    /** Fails with {@code CONFLICT} unless it names the gap's time, which shows that the operator has seen it. */
+    public record Accept(long completeThroughMs, String by) implements Request<Gap> {}
+}

@@ -1,0 +1,52 @@
+package clickledger.core.backup;
+
+import clickledger.core.clicks.ClickProgress;
+import clickledger.core.ledger.SourcePosition;
+import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One checkpoint of every shard, from which a whole cluster can start. They must be taken in the order control, ledger,
+ * click, so that nothing in one rests on what a later one lacks.
+ *
+ * @param checkpoints in the order of {@link ClusterSpec#allShards}
+ */
+public record Snapshot(ClusterSpec spec, List<Checkpoint> checkpoints) {
+    public Checkpoint of(ShardId shard) {
+        return checkpoints.get(spec.allShards().indexOf(shard));
+    }
+
+    /** Every attempt and verdict that was stamped before this time is in the snapshot. Some later ones may be. */
+    public long completeThroughMs() {
+        return clicks().stream().mapToLong(ClickProgress::stampMs).min().orElseThrow();
+    }
+
+    /** Says why the checkpoints don't fit: each ledger shard must stand where each click shard can go on from. */
+    public Optional<String> misfit() {
+        List<ClickProgress> clicks = clicks();
+        for (ShardId ledger : spec.shards(ShardId.Kind.LEDGER)) {
+            List<SourcePosition> sources = LedgerReplica.sources(spec, of(ledger));
+            for (int source = 0; source < clicks.size(); source++) {
+                long applied = sources.get(source).batch();
+                long dropped = clicks.get(source).dropped().get(ledger.index());
+                if (applied < dropped || applied > clicks.get(source).batches()) {
+                    return Optional.of(ledger + " stands at batch " + applied + " of " + ShardId.click(source)
+                            + ", which can go on only from " + dropped + " to "
+                            + clicks.get(source).batches());
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private List<ClickProgress> clicks() {
+        return spec.shards(ShardId.Kind.CLICK).stream()
+                .map(this::of)
+                .map(ClickProgress::of)
+                .toList();
+    }
+}

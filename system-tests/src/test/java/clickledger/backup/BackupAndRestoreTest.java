@@ -1,0 +1,262 @@
+package clickledger.backup;
+
+import static clickledger.commands.Ran.clickledger;
+import static clickledger.contract.Api.click;
+import static clickledger.contract.Api.row;
+import static clickledger.contract.ManualCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.commands.Ports;
+import clickledger.commands.Ran;
+import clickledger.contract.Api;
+import clickledger.contract.ManualCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Backs up a cluster that has sealed one day and is taking the next day's clicks, destroys it, and restores it. */
+class BackupAndRestoreTest {
+    /** Clicks that the old cluster confirmed while its clock stood at a time. */
+    private record Confirmed(Instant at, List<Map<String, Object>> clicks) {}
+
+    private static final String SEALED_DAY = "2027-01-05";
+    private static final String OPEN_DAY = "2027-01-06";
+    private static final Instant FIRST_NOON = Instant.parse(SEALED_DAY + "T12:00:00Z");
+    private static final int ADVERTISERS = 12;
+    private static final int CLICKS = 100;
+    private static final long COST = 12_345;
+    private static final List<String> SEALED_READS = List.of(
+            "/v1/periods/" + SEALED_DAY,
+            "/v1/periods/" + SEALED_DAY + "/seal",
+            "/v1/periods/" + SEALED_DAY + "/invoices",
+            "/v1/periods/" + SEALED_DAY + "/invoices/1");
+    private static final List<Confirmed> CONFIRMED = new ArrayList<>();
+
+    @TempDir
+    static Path folder;
+
+    private static Path backups;
+    private static List<String> sealedAnswers;
+    private static String oldClusterId;
+    private static String financeToken;
+    private static JsonNode firstBackup;
+    private static JsonNode lastBackup;
+    private static Instant end;
+
+    @BeforeAll
+    static void backUpUnderLoad() throws IOException {
+        backups = folder.resolve("backups");
+        try (ManualCluster old = new ManualCluster(
+                folder.resolve("old"), FIRST_NOON.toString(), Map.of("shards", "2", "segment.rows", "1000"))) {
+            for (int i = 0; i < 30; i++) {
+                old.store("/v1/clicks", clicks("first-" + i, FIRST_NOON));
+            }
+            old.setClock(FIRST_NOON.plus(Duration.ofDays(1)));
+            old.awaitSeal(SEALED_DAY);
+            sealedAnswers = read(old.node(1));
+            assertThat(sealedAnswers).allMatch(answer -> answer.startsWith("200 "));
+            oldClusterId = old.node(1).read("/v1/status").required("cluster_id").asString();
+            financeToken = old.node(1)
+                    .post("/v1/tokens", Map.of("name", "books", "role", "finance"))
+                    .json()
+                    .required("token")
+                    .asString();
+            firstBackup = backUp(old);
+            CompletableFuture<JsonNode> running = CompletableFuture.supplyAsync(() -> backUp(old));
+            while (!running.isDone()) {
+                sendAndTick(old);
+            }
+            lastBackup = running.join();
+            sendAndTick(old);
+            end = old.now();
+        }
+    }
+
+    @Test
+    void theRestoredClusterHasTheSamePastAndSealsExactlyOnceItsGapIsAccepted() throws IOException {
+        Path directory = folder.resolve("new");
+        clickledger("restore --set memory.heap=512m --from", backups, "--dir", directory, "--port", Ports.free())
+                .succeeded();
+        String through = lastBackup.required("complete_through").asString();
+
+        try (ManualCluster restored = new ManualCluster(LocalCluster.open(directory), end)) {
+            Api api = restored.node(1);
+            assertThat(api.read("/v1/status").required("cluster_id").asString()).isNotEqualTo(oldClusterId);
+            eventually()
+                    .untilAsserted(() -> assertThat(read(api.as(financeToken))).isEqualTo(sealedAnswers));
+
+            restored.setClock(end);
+            sendEverythingAgain(restored, Instant.parse(through));
+            voidAClickOfTheSealedDay(restored);
+            replaceADisk(restored);
+            restored.setClock(FIRST_NOON.plus(Duration.ofDays(2)));
+            restored.publish();
+            assertThat(row(api.read("/v1/periods/" + OPEN_DAY), "state")).isEqualTo("closing");
+            assertThat(api.read("/v1/periods/" + OPEN_DAY)
+                            .required("waiting_for")
+                            .toString())
+                    .contains(through);
+
+            assertThat(clickledger("gap --dir", directory).succeeded().out())
+                    .contains(oldClusterId, "--accept " + through);
+            assertThat(clickledger("gap --accept", end.plusSeconds(1), "--dir", directory)
+                            .exitCode())
+                    .isOne();
+            clickledger("gap --accept", through, "--dir", directory).succeeded();
+
+            JsonNode period = restored.awaitSeal(OPEN_DAY);
+            assertThat(period.required("clicks").asLong()).isEqualTo(CONFIRMED.size() * CLICKS - 1L);
+            assertThat(row(period.required("recount"), "adjustments")).isEqualTo("0");
+            for (String day : List.of(SEALED_DAY, OPEN_DAY)) {
+                clickledger("export --period", day, "--dir", directory, "--out", folder.resolve(day))
+                        .succeeded();
+            }
+            clickledger("verify", folder.resolve(SEALED_DAY), folder.resolve(OPEN_DAY))
+                    .succeeded();
+            assertThat(clickledger("backup --dir", directory, "--out", backups).err())
+                    .contains("another cluster");
+        }
+    }
+
+    @Test
+    void aLaterBackupCopiesOnlyWhatIsNew() throws IOException {
+        long filesCopied = firstBackup.required("copied_files").asLong()
+                + lastBackup.required("copied_files").asLong();
+
+        try (Stream<Path> files = Files.walk(backups)) {
+            List<Path> firstDay = files.filter(file -> file.toString().contains("manifest-" + SEALED_DAY))
+                    .toList();
+            assertThat(firstDay)
+                    .hasSize(2)
+                    .allSatisfy(file -> assertThat(Files.getLastModifiedTime(file))
+                            .isLessThanOrEqualTo(Files.getLastModifiedTime(backups.resolve("000001.snapshot"))));
+        }
+        assertThat(filesCopied)
+                .isGreaterThan(firstBackup.required("copied_files").asLong());
+    }
+
+    @Test
+    void separateMachinesAreEachSeededFromTheSnapshotThatInitChose(@TempDir Path out) throws IOException {
+        Path cluster = out.resolve("cluster");
+        clickledger(
+                        "init --node a.example,b.example,c.example --snapshot 000001 --from-backup",
+                        backups,
+                        "--out",
+                        cluster)
+                .succeeded();
+
+        Ran restore = clickledger("restore --json --from", backups, "--config", cluster.resolve("node-2"))
+                .succeeded();
+
+        assertThat(row(restore.lastLineAsJson(), "snapshot", "complete_through"))
+                .isEqualTo(row(firstBackup, "snapshot", "complete_through"));
+        NodeConfig config = NodeConfig.read(cluster.resolve("node-2"));
+        assertThat(config.dataDir().resolve("ledger-1/checkpoint")).exists();
+        assertThat(config.spec().hashKey())
+                .isEqualTo(NodeConfig.read(folder.resolve("old/node-1/config"))
+                        .spec()
+                        .hashKey());
+        assertThat(clickledger(
+                                "init --node a.example --set shards=5 --from-backup",
+                                backups,
+                                "--out",
+                                out.resolve("other"))
+                        .err())
+                .contains("shards comes from the backup");
+    }
+
+    @Test
+    void aDamagedBackupIsRefusedByName(@TempDir Path out) throws IOException {
+        Path file;
+        try (Stream<Path> files = Files.walk(backups)) {
+            file = files.filter(each -> each.toString().contains("attempts-click-0-0000000000"))
+                    .findAny()
+                    .orElseThrow();
+        }
+        byte[] sound = Files.readAllBytes(file);
+        byte[] damaged = sound.clone();
+        damaged[damaged.length / 2] ^= 1;
+        Files.write(file, damaged);
+        try {
+            Ran restore = clickledger("restore --from", backups, "--dir", out.resolve("new"));
+
+            assertThat(restore.exitCode()).isOne();
+            assertThat(restore.err()).contains(file + " is damaged");
+        } finally {
+            Files.write(file, sound);
+        }
+    }
+
+    /** What was confirmed before the gap must be known; the rest may be, and either way counts once. */
+    private static void sendEverythingAgain(ManualCluster restored, Instant completeThrough) {
+        assertThat(CONFIRMED).anyMatch(confirmed -> confirmed.at().isBefore(completeThrough));
+        long lost = 0;
+        for (Confirmed confirmed : CONFIRMED) {
+            long accepted = restored.store("/v1/clicks", confirmed.clicks())
+                    .required("accepted")
+                    .asLong();
+            assertThat(accepted == 0 || !confirmed.at().isBefore(completeThrough))
+                    .as("knows the clicks of %s", confirmed.at())
+                    .isTrue();
+            lost += accepted;
+        }
+        assertThat(lost).isGreaterThanOrEqualTo(CLICKS);
+    }
+
+    private static void voidAClickOfTheSealedDay(ManualCluster restored) {
+        Map<String, Object> verdict = Map.of(
+                "verdict_id", "v", "click_id", "first-0-0", "action", "void", "event_time", FIRST_NOON.toString());
+        assertThat(row(restored.store("/v1/verdicts", List.of(verdict)), "accepted"))
+                .isEqualTo("1");
+    }
+
+    /** The newcomer must get the restored state, which is in no log. */
+    private static void replaceADisk(ManualCluster restored) throws IOException {
+        LocalNode node = restored.local().node(1);
+        node.kill();
+        Files.move(node.dataDir(), node.directory().resolve("lost-disk"));
+        restored.startAll();
+        assertThat(node.dataDir().resolve("click-0/files/manifest-" + SEALED_DAY + ".part"))
+                .exists();
+    }
+
+    private static void sendAndTick(ManualCluster cluster) {
+        List<Map<String, Object>> clicks = clicks("open-" + CONFIRMED.size(), cluster.now());
+        cluster.store("/v1/clicks", clicks);
+        CONFIRMED.add(new Confirmed(cluster.now(), clicks));
+        cluster.setClock(cluster.now().plusSeconds(1));
+    }
+
+    private static List<Map<String, Object>> clicks(String prefix, Instant time) {
+        return IntStream.range(0, CLICKS)
+                .mapToObj(i -> click(prefix + "-" + i, 1 + i % ADVERTISERS, 1 + i % 7, time, COST))
+                .toList();
+    }
+
+    private static JsonNode backUp(ManualCluster cluster) {
+        return clickledger("backup --json --dir", cluster.local().directory(), "--out", backups)
+                .succeeded()
+                .lastLineAsJson();
+    }
+
+    private static List<String> read(Api api) {
+        return SEALED_READS.stream()
+                .map(path -> api.get(path).status() + " " + api.get(path).text())
+                .toList();
+    }
+}
