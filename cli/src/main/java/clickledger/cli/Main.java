@@ -2,13 +2,13 @@ package clickledger.cli;
 
 import clickledger.cli.audit.ExportCommand;
 import clickledger.cli.audit.VerifyCommand;
+import clickledger.cli.backup.BackupCommand;
+import clickledger.cli.backup.GapCommand;
+import clickledger.cli.backup.RestoreCommand;
 import clickledger.cli.billing.CountsCommand;
 import clickledger.cli.billing.ExplainCommand;
 import clickledger.cli.billing.FeedCommand;
 import clickledger.cli.billing.InvoiceCommand;
-import clickledger.cli.backup.BackupCommand;
-import clickledger.cli.backup.GapCommand;
-import clickledger.cli.backup.RestoreCommand;
 import clickledger.cli.load.BenchCommand;
 import clickledger.cli.load.DemoCommand;
 import clickledger.cli.load.LoadCommand;

@@ -120,7 +120,7 @@ class BackupAndRestoreTest {
             clickledger("gap --accept", through, "--dir", directory).succeeded();
 
             JsonNode period = restored.awaitSeal(OPEN_DAY);
-            assertThat(period.required("clicks").asLong()).isEqualTo(CONFIRMED.size() * CLICKS - 1L);
+            assertThat(period.required("clicks").asLong()).isEqualTo((long) CONFIRMED.size() * CLICKS - 1);
             assertThat(row(period.required("recount"), "adjustments")).isEqualTo("0");
             for (String day : List.of(SEALED_DAY, OPEN_DAY)) {
                 clickledger("export --period", day, "--dir", directory, "--out", folder.resolve(day))
