@@ -87,7 +87,7 @@ class ClickShardPropertyTest {
                 shard.settle();
                 ExplanationChecks checks = new ExplanationChecks(shard, model, nowMs);
                 checks.eachClicksChangesAreTheModels();
-                shard.ledgers.forEach(ledger -> checks.eachBatchIsTheSumOfItsCauses(ledger.batches));
+                shard.ledgers.forEach(ledger -> checks.eachBatchIsTheSumOfItsCauses(List.copyOf(ledger.batches)));
             }
         }
     }
