@@ -18,8 +18,13 @@ public record ClickStory(
     /** An attempt and the answer that it got. */
     public record StoredAttempt(Attempt attempt, long stampMs, long position, ItemStatus status) {}
 
-    /** A verdict and the answer that it got. */
-    public record StoredVerdict(Verdict verdict, long stampMs, long position, ItemStatus status) {}
+    /** A verdict and the answer that it got. {@code foundMs} is the event time of the click that a void found at once. */
+    public record StoredVerdict(
+            Verdict verdict,
+            long stampMs,
+            long position,
+            ItemStatus status,
+            @Nullable Long foundMs) {}
 
     /** The attempt that counts, and where it was counted and billed. */
     public record Click(

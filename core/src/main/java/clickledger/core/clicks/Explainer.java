@@ -92,7 +92,7 @@ record Explainer(ReplicaContext context, ClickMachine machine, IdIndex ids, Stor
                     .thenCompose(this::withVerdicts)
                     .thenCompose(judged -> context.loop().background(() -> {
                         judged.stream()
-                                .flatMap(each -> flips(each, history))
+                                .flatMap(this::flips)
                                 .sorted(Comparator.comparingLong(Change::position))
                                 .forEachOrdered(summing::offer);
                         return summing.result();
@@ -115,7 +115,7 @@ record Explainer(ReplicaContext context, ClickMachine machine, IdIndex ids, Stor
                                     .query(() -> new ClickChanges(history.clicks(List.of(key)).values().stream()
                                             .flatMap(click -> Stream.concat(
                                                     Stream.of(counted(click)),
-                                                    flips(new Judged(click, story.verdicts()), history)))
+                                                    flips(new Judged(click, story.verdicts()))))
                                             .toList()));
                         },
                         context.loop());
@@ -172,37 +172,15 @@ record Explainer(ReplicaContext context, ClickMachine machine, IdIndex ids, Stor
         return change(late ? Change.Kind.LATE : Change.Kind.ON_TIME, click.position(), click.stampMs(), click, null);
     }
 
-    private Stream<Change> flips(Judged judged, IdHistory history) {
+    private Stream<Change> flips(Judged judged) {
         StoredAttempt click = judged.click();
-        return VoidReplay.flips(
-                        judged.verdicts(), click.position(), click.stampMs(), stored -> finds(stored, click, history))
-                .stream()
+        return VoidReplay.flips(judged.verdicts(), click).stream()
                 .map(flip -> change(
                         flip.voids() ? Change.Kind.VOID : Change.Kind.REINSTATE,
                         flip.position(),
                         flip.stampMs(),
                         click,
                         flip.verdict()));
-    }
-
-    /** Whether a void that found a click found this earlier one, and not another with the same id. */
-    private static boolean finds(StoredVerdict stored, StoredAttempt click, IdHistory history) {
-        String clickId = click.attempt().clickId();
-        Long namedMs = stored.verdict().eventTimeMs();
-        if (namedMs != null && namedMs >= stored.stampMs() - ClickRules.VERDICT_REACH_MS) {
-            ClickKey key = new ClickKey(clickId, namedMs);
-            StoredAttempt named = namedMs == click.attempt().eventTimeMs()
-                    ? click
-                    : history.clicks(List.of(key)).get(key);
-            if (named != null && named.position() < stored.position()) {
-                return named.position() == click.position();
-            }
-        }
-        // An id is new again only after the horizon.
-        long reusableMs = click.stampMs() + ClickRules.HORIZON_MS + 1;
-        return stored.stampMs() < reusableMs
-                || history.attempts(clickId, reusableMs, stored.stampMs(), Stories.MAX_ATTEMPTS).stream()
-                        .noneMatch(later -> later.decision() == Decision.CLICK && later.position() < stored.position());
     }
 
     private Change change(

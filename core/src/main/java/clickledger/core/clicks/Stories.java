@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@link ReadStory} from one moment of the shard, reading the attempts off the loop. */
 record Stories(ReplicaContext context, ClickMachine machine, IdIndex ids) {
-    static final int MAX_ATTEMPTS = 10_000;
+    private static final int MAX_ATTEMPTS = 10_000;
 
     CompletableFuture<ClickStory> read(ReadStory request) {
         return context.readBarrier().thenCompose(_ -> {

@@ -22,6 +22,8 @@ final class HistoryCodec {
     private static final int HAS_REASON = 2;
     private static final int HAS_EVENT_TIME = 4;
     private static final int STATUS_SHIFT = 3;
+    private static final int STATUS_MASK = 7;
+    private static final int HAS_FOUND = 1 << 6;
 
     /** A key's void is in one of these states, or else keeps void the click whose number is added to the last. */
     private static final int IDLE = 0;
@@ -104,6 +106,7 @@ final class HistoryCodec {
         out.writeByte((verdict.action() == Verdict.Action.RETRACT ? RETRACTION : 0)
                 | (reason == null ? 0 : HAS_REASON)
                 | (eventTimeMs == null ? 0 : HAS_EVENT_TIME)
+                | (told.foundMs() == null ? 0 : HAS_FOUND)
                 | told.status().code() << STATUS_SHIFT);
         if (reason != null) {
             writeText(out, reason);
@@ -114,6 +117,9 @@ final class HistoryCodec {
         writeText(out, verdict.author());
         writeAge(out, told.stampMs(), stampMs);
         out.writeUnsigned(told.position());
+        if (told.foundMs() != null) {
+            out.writeSigned(stampMs - told.foundMs());
+        }
     }
 
     private static StoredVerdict readTold(ByteReader in, String verdictId, String clickId, long stampMs) {
@@ -123,7 +129,11 @@ final class HistoryCodec {
         Long eventTimeMs = (flags & HAS_EVENT_TIME) == 0 ? null : stampMs - in.readSigned();
         Verdict verdict = new Verdict(verdictId, clickId, action, reason, eventTimeMs, readText(in));
         return new StoredVerdict(
-                verdict, readAge(in, stampMs), in.readUnsigned(), ItemStatus.of(flags >> STATUS_SHIFT));
+                verdict,
+                readAge(in, stampMs),
+                in.readUnsigned(),
+                ItemStatus.of(flags >> STATUS_SHIFT & STATUS_MASK),
+                (flags & HAS_FOUND) == 0 ? null : stampMs - in.readSigned());
     }
 
     private static void writeAge(ByteWriter out, long timeMs, long stampMs) {

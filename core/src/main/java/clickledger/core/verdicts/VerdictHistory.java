@@ -103,7 +103,9 @@ final class VerdictHistory {
 
     void tell(Verdict verdict, long stampMs, long position, ItemStatus status) {
         if (told.size() < MAX_TOLD) {
-            told.add(new StoredVerdict(verdict, stampMs, position, status));
+            Key key = keys.get(verdict.verdictId());
+            Charge found = key != null && status == ItemStatus.ACCEPTED ? key.target : null;
+            told.add(new StoredVerdict(verdict, stampMs, position, status, found == null ? null : found.eventTimeMs()));
         }
     }
 

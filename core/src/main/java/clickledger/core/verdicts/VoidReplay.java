@@ -1,82 +1,72 @@
 package clickledger.core.verdicts;
 
 import clickledger.core.clicks.ClickStory.StoredVerdict;
-import clickledger.core.clicks.ItemStatus;
+import clickledger.core.ids.StoredAttempt;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the rules again over an id's verdicts, to find which of them turned one click void or reinstated it. */
-public final class VoidReplay {
-    /** Any other click with the same id. No real click has these ids. */
-    private static final Charge OTHER = new Charge(0, 0, 0, 0);
-
-    private static final Charge CLICK = new Charge(0, 1, 0, 0);
-
+public final class VoidReplay implements VoidChanges {
     private final VerdictHistory history = new VerdictHistory();
-    private final Watcher watcher = new Watcher();
     private final List<Flip> flips = new ArrayList<>();
+    private final Charge click;
+    private boolean isVoid;
 
     /** {@code position} and {@code stampMs} are the verdict's, or the click's if the verdict waited for it. */
     public record Flip(boolean voids, StoredVerdict verdict, long position, long stampMs) {}
 
-    private static final class Watcher implements VoidChanges {
-        boolean isVoid;
-
-        @Override
-        public void voided(Charge click) {
-            isVoid |= click.equals(CLICK);
-        }
-
-        @Override
-        public void reinstated(Charge click) {
-            isVoid &= !click.equals(CLICK);
-        }
+    private VoidReplay(Charge click) {
+        this.click = click;
     }
 
-    private VoidReplay() {}
-
-    /**
-     * The flips of the click that has this position and stamp.
-     *
-     * @param findsClick whether a later void that found a click found this one
-     */
-    public static List<Flip> flips(
-            List<StoredVerdict> verdicts, long position, long stampMs, Predicate<StoredVerdict> findsClick) {
-        VoidReplay replay = new VoidReplay();
-        List<StoredVerdict> before =
-                verdicts.stream().filter(stored -> stored.position() < position).toList();
-        before.forEach(stored -> replay.apply(stored, _ -> false));
-        replay.history.addClick(CLICK, stampMs, replay.watcher);
+    public static List<Flip> flips(List<StoredVerdict> verdicts, StoredAttempt click) {
+        VoidReplay replay = new VoidReplay(clickAt(click.attempt().eventTimeMs()));
+        List<StoredVerdict> before = verdicts.stream()
+                .filter(stored -> stored.position() < click.position())
+                .toList();
+        before.forEach(replay::apply);
+        replay.history.addClick(replay.click, click.stampMs(), replay);
         before.stream()
                 .filter(replay::standsOnClick)
                 .findFirst()
-                .ifPresent(waited -> replay.flips.add(new Flip(true, waited, position, stampMs)));
-        verdicts.subList(before.size(), verdicts.size()).forEach(stored -> replay.apply(stored, findsClick));
+                .ifPresent(waited -> replay.flips.add(new Flip(true, waited, click.position(), click.stampMs())));
+        verdicts.subList(before.size(), verdicts.size()).forEach(replay::apply);
         return replay.flips;
+    }
+
+    @Override
+    public void voided(Charge changed) {
+        isVoid |= changed.equals(click);
+    }
+
+    @Override
+    public void reinstated(Charge changed) {
+        isVoid &= !changed.equals(click);
     }
 
     private boolean standsOnClick(StoredVerdict stored) {
         VerdictHistory.Key key = history.keys.get(stored.verdict().verdictId());
-        return key != null && CLICK.equals(key.target) && key.voidMs == stored.stampMs();
+        return key != null && click.equals(key.target) && key.voidMs == stored.stampMs();
     }
 
-    private void apply(StoredVerdict stored, Predicate<StoredVerdict> findsClick) {
-        boolean wasVoid = watcher.isVoid;
+    private void apply(StoredVerdict stored) {
+        boolean wasVoid = isVoid;
         Verdict verdict = stored.verdict();
+        Long foundMs = stored.foundMs();
         if (verdict.action() == Verdict.Action.VOID) {
-            history.addVoid(verdict.verdictId(), stored.stampMs(), () -> target(stored, findsClick), watcher);
+            history.addVoid(
+                    verdict.verdictId(), stored.stampMs(), () -> foundMs == null ? null : clickAt(foundMs), this);
         } else {
-            history.addRetraction(verdict.verdictId(), stored.stampMs(), watcher);
+            history.addRetraction(verdict.verdictId(), stored.stampMs(), this);
         }
-        if (watcher.isVoid != wasVoid) {
-            flips.add(new Flip(watcher.isVoid, stored, stored.position(), stored.stampMs()));
+        if (isVoid != wasVoid) {
+            flips.add(new Flip(isVoid, stored, stored.position(), stored.stampMs()));
         }
     }
 
-    private static @Nullable Charge target(StoredVerdict stored, Predicate<StoredVerdict> findsClick) {
-        return stored.status() == ItemStatus.PENDING ? null : findsClick.test(stored) ? CLICK : OTHER;
+    /** The event time alone tells an id's clicks apart. */
+    private static Charge clickAt(long eventTimeMs) {
+        return new Charge(0, 0, eventTimeMs, 0);
     }
 }
