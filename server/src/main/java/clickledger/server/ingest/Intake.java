@@ -21,6 +21,7 @@ final class Intake<P extends Part> {
     private static final long RECENT_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final List<ShardQueue<P>> queues;
+    private final Coalescer<P> coalescer;
     private final boolean countsPending;
     private final LongAdder refusedRequests = new LongAdder();
     private volatile long refusedNs = System.nanoTime() - RECENT_NS;
@@ -35,6 +36,7 @@ final class Intake<P extends Part> {
         queues = spec.shards(ShardId.Kind.CLICK).stream()
                 .map(shard -> new ShardQueue<>(shards, shard, join, maxItemsPerShard))
                 .toList();
+        coalescer = new Coalescer<>(queues);
     }
 
     /**
@@ -66,10 +68,10 @@ final class Intake<P extends Part> {
                 CompletableFuture.completedFuture(new ArrayList<>(batch.invalid()));
         for (Batch.Routed<P> routed : batch.parts()) {
             results = results.thenCombine(routed.part().outcome(), Intake::append);
-            queues.get(routed.shard()).add(routed.part(), call.loop());
         }
+        coalescer.add(batch.parts(), call.loop());
         int items = batch.items();
-        return results.thenApply(all -> WriteAnswer.of(items, all, countsPending));
+        return results.thenApplyAsync(all -> WriteAnswer.of(items, all, countsPending), call.loop());
     }
 
     int unansweredItems() {

@@ -5,27 +5,19 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Joins the parts of many HTTP requests into few messages to one click shard's leader. A part that finds the queue
- * quiet leaves at once; otherwise one message leaves each linger. The first part of a message lends its network thread
- * for sending it and for sharing out the answer, so a lone request changes threads only to reach the replica. Safe for
- * any thread.
- */
+/** The items that this node has under way to one click shard's leader. Safe for any thread. */
 final class ShardQueue<P extends Part> {
-    private static final long LINGER_NS = TimeUnit.MILLISECONDS.toNanos(2);
     /** Leaves a second of the five within which every write is answered. */
     private static final long TIMEOUT_MS = 4_000;
     /** A shard that has stored nothing for this long is failing, not just busy. */
-    private static final long STALLED_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long STALLED_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MESSAGE_BYTES = 1 << 20;
 
@@ -35,10 +27,6 @@ final class ShardQueue<P extends Part> {
     private final ItemLimit limit;
     private final AtomicInteger unansweredItems = new AtomicInteger();
     private volatile long progressNs = System.nanoTime();
-
-    // Guarded by this.
-    private List<P> gathered = new ArrayList<>();
-    private long sentNs = System.nanoTime() - LINGER_NS;
 
     ShardQueue(Shards shards, ShardId shard, Function<List<P>, Request<Stored>> join, int maxItems) {
         this.shards = shards;
@@ -59,55 +47,35 @@ final class ShardQueue<P extends Part> {
         return System.nanoTime() - progressNs > STALLED_NS;
     }
 
-    /** The part's {@link Part#outcome} completes in any case. */
-    void add(P part, ScheduledExecutorService loop) {
+    /** Counts the part as under way, and then it must be sent; or refuses it. */
+    boolean admit(P part) {
         if (isFull() && isStalled()) {
             part.refused(new Refusal(Refusal.Code.UNAVAILABLE, shard + " is not answering"));
-            return;
+            return false;
         }
         if (unansweredItems.getAndAdd(part.items()) == 0) {
             progressNs = System.nanoTime();
         }
-        long delayNs;
-        synchronized (this) {
-            gathered.add(part);
-            if (gathered.size() > 1) {
-                return;
+        return true;
+    }
+
+    /** Sends the parts in as few messages as their size allows. */
+    void send(List<P> parts) {
+        for (int first = 0, end = 0; first < parts.size(); first = end) {
+            int bytes = parts.get(end++).bytes();
+            while (end < parts.size() && bytes + parts.get(end).bytes() <= MESSAGE_BYTES) {
+                bytes += parts.get(end++).bytes();
             }
-            delayNs = sentNs + LINGER_NS - System.nanoTime();
-        }
-        if (delayNs > 0) {
-            loop.schedule(() -> flush(loop), delayNs, TimeUnit.NANOSECONDS);
-        } else {
-            loop.execute(() -> flush(loop));
+            sendMessage(parts.subList(first, end));
         }
     }
 
-    private void flush(ScheduledExecutorService loop) {
-        List<P> parts;
-        synchronized (this) {
-            parts = gathered;
-            gathered = new ArrayList<>();
-            sentNs = System.nanoTime();
-        }
-        int first = 0;
-        int bytes = 0;
-        for (int i = 0; i < parts.size(); i++) {
-            if (i > first && bytes + parts.get(i).bytes() > MESSAGE_BYTES) {
-                send(parts.subList(first, i), loop);
-                first = i;
-                bytes = 0;
-            }
-            bytes += parts.get(i).bytes();
-        }
-        send(parts.subList(first, parts.size()), loop);
-    }
-
-    private void send(List<P> parts, ScheduledExecutorService loop) {
+    /** The answer is shared out on the thread that brings it, which is cheaper than waking another. */
+    private void sendMessage(List<P> parts) {
         long startNs = System.nanoTime();
         CompletableFuture.completedFuture(parts)
                 .thenCompose(all -> shards.callLeader(shard, join.apply(all), TIMEOUT_MS))
-                .whenCompleteAsync((stored, failure) -> shareOut(parts, stored, failure, startNs), loop);
+                .whenComplete((stored, failure) -> shareOut(parts, stored, failure, startNs));
     }
 
     private void shareOut(List<P> parts, Stored stored, @Nullable Throwable failure, long startNs) {
