@@ -7,9 +7,6 @@ import clickledger.faults.clients.Recorder;
 import clickledger.faults.clients.WallTime;
 import clickledger.faults.history.Aftermath;
 import clickledger.faults.history.Billing;
-import clickledger.faults.history.Event.Write;
-import clickledger.faults.history.History;
-import clickledger.faults.history.Outcome;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -32,8 +29,6 @@ import tools.jackson.databind.JsonNode;
  * brings about. {@code clickledger load} may run beside it. See {@code docs/internals/fault-tests.md}.
  */
 public final class RemoteCheck {
-    private static final Duration GAP_WORTH_TELLING = Duration.ofMillis(700);
-
     private RemoteCheck() {}
 
     /** Takes the admin folder that {@code init} wrote, a seed, the seconds to record for, and a folder for results. */
@@ -49,12 +44,10 @@ public final class RemoteCheck {
         WallTime time = new WallTime(shiftMs -> awaitSeal(first, billing, System.currentTimeMillis() + shiftMs));
         Findings findings;
         try (Recorder clients = new Recorder(Long.parseLong(arguments[1]), billing, time)) {
-            Instant start = Instant.now();
-            long startNs = System.nanoTime();
             endpoints.forEach(clients::attach);
             try {
                 Patience.hold(1000 * Long.parseLong(arguments[2]));
-                printGaps(clients.history(), start, startNs);
+                clients.history().timeline().forEach(System.out::println);
                 Aftermath aftermath = clients.settle(out.resolve("archive"));
                 System.out.println(clients.history().summary());
                 aftermath.extents().forEach(System.out::println);
@@ -84,24 +77,6 @@ public final class RemoteCheck {
                 // The period has not begun, or the node is away.
             }
             Patience.hold(1000);
-        }
-    }
-
-    /** Times in which no node confirmed a request that was large enough to touch every click shard. */
-    private static void printGaps(History history, Instant start, long startNs) {
-        List<Write> writes = history.all(Write.class);
-        long[] endsNs = writes.stream()
-                .filter(write ->
-                        write.items().size() >= 30 && write.outcomes().stream().noneMatch(Outcome::needsRetry))
-                .mapToLong(write -> write.span().endedNs())
-                .sorted()
-                .toArray();
-        for (int index = 1; index < endsNs.length; index++) {
-            Duration gap = Duration.ofNanos(endsNs[index] - endsNs[index - 1]);
-            if (gap.compareTo(GAP_WORTH_TELLING) > 0) {
-                System.out.println(
-                        "gap of " + gap.toMillis() + " ms from " + start.plusNanos(endsNs[index - 1] - startNs));
-            }
         }
     }
 

@@ -7,6 +7,8 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +27,26 @@ public record History(Billing billing, List<Event> events) {
                 .collect(Collectors.groupingBy(outcome -> outcome, TreeMap::new, Collectors.counting()));
         int reads = all(Event.Call.class).size() - all(Event.Write.class).size();
         return "items " + outcomes + ", " + reads + " answered reads";
+    }
+
+    /** The faults, and each time of over 300 ms in which no request that touches every click shard was confirmed. */
+    public List<String> timeline() {
+        Instant origin = Instant.now().minusNanos(System.nanoTime());
+        List<String> lines = new ArrayList<>(
+                all(Event.Note.class).stream().map(Event.Note::text).toList());
+        long[] endsNs = all(Event.Write.class).stream()
+                .filter(write ->
+                        write.items().size() >= 30 && write.outcomes().stream().noneMatch(Outcome::needsRetry))
+                .mapToLong(write -> write.span().endedNs())
+                .sorted()
+                .toArray();
+        for (int index = 1; index < endsNs.length; index++) {
+            long gapMs = (endsNs[index] - endsNs[index - 1]) / 1_000_000;
+            if (gapMs > 300) {
+                lines.add(origin.plusNanos(endsNs[index]) + " ends a gap of " + gapMs + " ms");
+            }
+        }
+        return lines.stream().sorted().toList();
     }
 
     /** Writes one event a line, gzipped. */

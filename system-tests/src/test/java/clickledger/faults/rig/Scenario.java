@@ -1,5 +1,6 @@
 package clickledger.faults.rig;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class Scenario {
             "disk.reserve", "64m"));
     int nodes = 3;
     Instant manualClock = Instant.parse("2027-01-05T23:57:00Z");
+    Duration grace = Duration.ofMinutes(6 * 60 + 15);
     int diskMib;
     boolean plantsBugs;
 
@@ -39,6 +41,11 @@ public final class Scenario {
     public Scenario set(String setting, String value) {
         settings.put(setting, value);
         return this;
+    }
+
+    public Scenario grace(Duration length) {
+        grace = length;
+        return set("billing.grace", length.toSeconds() + "s");
     }
 
     public Scenario startingAt(String time) {

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -33,8 +32,6 @@ import tools.jackson.databind.JsonNode;
 public final class Trial {
     /** Longer than a write may take, so that requests both begin and end within an outage. */
     private static final long OUTAGE_MS = 7000;
-
-    private static final Duration GRACE = Duration.ofMinutes(6 * 60 + 15);
 
     public record Result(History history, Aftermath aftermath) {
         public Findings findings() {
@@ -56,7 +53,8 @@ public final class Trial {
     private Trial(Scenario scenario, Path folder) throws IOException {
         this.folder = folder;
         random = new Random(scenario.seed);
-        billing = new Billing(ZoneId.of(scenario.settings.getOrDefault("billing.zone", "UTC")), GRACE.toMillis());
+        billing = new Billing(
+                ZoneId.of(scenario.settings.getOrDefault("billing.zone", "UTC")), scenario.grace.toMillis());
         time = scenario.manualClock == null ? new WallTime(this::shiftAllClocks) : new ManualTime(scenario.manualClock);
         clients = new Recorder(scenario.seed, billing, time);
         machines = new Machines(scenario, folder, this::note);
