@@ -31,6 +31,7 @@ public final class PeriodRecount implements AutoCloseable {
     private final Limits limits;
     private final Scratch scratch;
     private final List<Path> corrections = new ArrayList<>();
+    private final List<Path> findings = new ArrayList<>();
     private final SortedMap<Integer, Totals> partitions = new TreeMap<>();
     private Totals priorPeriods = Totals.ZERO;
     private Counts counts = Counts.ZERO;
@@ -68,10 +69,9 @@ public final class PeriodRecount implements AutoCloseable {
         try (Database database = open(fromMs)) {
             archive.proveWhole(database, fromMs, throughMs - 1);
             counts = counts.plus(new SliceRecount(database, archive, limits, borders.endMs(), fromMs, throughMs).run());
-            Path saved = scratch.resolve("corrections-" + corrections.size());
-            database.set("saved", Database.literal(saved));
-            database.execute("COPY corrections TO ${saved} (FORMAT parquet)");
+            Path saved = save(database, "corrections", scratch.resolve("corrections-" + corrections.size()));
             corrections.add(saved);
+            findings.add(save(database, "findings", scratch.resolve("findings-" + findings.size())));
             defineChanges(database, attempts, List.of(saved));
             String keys = "partition_of(advertiser_id), event_time_ms < " + borders.startMs();
             totals(database, keys, "true", row -> {
@@ -134,6 +134,15 @@ public final class PeriodRecount implements AutoCloseable {
                 row -> into.accept(new Window(row.getLong(1), row.getLong(2), row.getLong(3)), Totals.read(row, 4))));
     }
 
+    /** Writes the conflicts and unmatched verdicts for {@link Findings}, and no file if there are none. */
+    public void saveFindings(Path file) {
+        if (counts.conflicts() + counts.unmatchedVerdicts() > 0) {
+            try (Database database = new Database(limits, scratch.resolve("spill"))) {
+                save(database, "(FROM " + Database.parquet(findings) + " ORDER BY position)", file);
+            }
+        }
+    }
+
     /** Runs queries on the view {@code changes} (see {@code changes.sql}), unless there was nothing to count. */
     public void withChanges(Consumer<Database> queries) {
         if (corrections.isEmpty()) {
@@ -160,6 +169,13 @@ public final class PeriodRecount implements AutoCloseable {
         database.set("to_ms", throughMs);
         database.execute(Database.script("rules"));
         return database;
+    }
+
+    private static Path save(Database database, String rows, Path file) {
+        database.set("rows", rows);
+        database.set("file", Database.literal(file));
+        database.execute("COPY ${rows} TO ${file} (FORMAT parquet)");
+        return file;
     }
 
     private void defineChanges(Database database, List<Segment> attempts, List<Path> correctionFiles) {

@@ -45,12 +45,12 @@ final class SliceRecount {
         load(Kind.VERDICTS, recentVerdicts);
         load(Kind.ATTEMPTS, own);
         loadUntilSettled();
-        long unmatched = judge();
+        judge();
         return new Counts(
                 0,
                 database.number("SELECT count(*) FROM corrections WHERE voided = 0"),
-                database.number("SELECT count(*) FROM corrections WHERE conflict"),
-                unmatched);
+                database.number("SELECT count(*) FROM findings WHERE verdict_id IS NULL"),
+ database.number("SELECT count(verdict_id) FROM findings"));
     }
 
     private void loadUntilSettled() {
@@ -87,8 +87,8 @@ final class SliceRecount {
         return historyRows() > before;
     }
 
-    /** Applies the rules to the gathered rows, and returns the number of unmatched verdicts. */
-    private long judge() {
+    /** Applies the rules to the gathered rows. */
+    private void judge() {
         long ranges = limits.rangesOfHistory(historyRows());
         if (ranges > MAX_RANGES_UNSORTED) {
             database.execute("""
@@ -96,16 +96,13 @@ final class SliceRecount {
                     CREATE OR REPLACE TABLE verdict_history AS FROM verdict_history ORDER BY id_hash;
                     """);
         }
-        long unmatched = 0;
         for (HashRange range : HashRange.split(ranges)) {
             range.select(database);
             database.execute(Database.script("judge-attempts"));
             if (!verdictsLoaded.isEmpty()) {
                 database.execute(Database.script("judge-verdicts"));
-                unmatched += database.number(Database.script("unmatched"));
             }
         }
-        return unmatched;
     }
 
     private long historyRows() {

@@ -13,8 +13,12 @@ CREATE OR REPLACE TABLE tries AS
             WHERE ${in_range}));
 
 INSERT INTO corrections
-SELECT advertiser_id, ad_id, event_time_ms, -1, 0, -cost_micros,
-    stamp_ms - click_stamp_ms <= reach_ms()
-    AND (advertiser_id <> click_advertiser_id OR ad_id <> click_ad_id OR cost_micros <> click_cost_micros)
+SELECT advertiser_id, ad_id, event_time_ms, -1, 0, -cost_micros
 FROM tries
 WHERE NOT is_click AND is_billed(stamp_ms, event_time_ms);
+
+INSERT INTO findings BY NAME
+SELECT position, stamp_ms, click_id, advertiser_id, ad_id, cost_micros, click_advertiser_id, click_ad_id, click_cost_micros
+FROM tries
+WHERE is_billed(stamp_ms, event_time_ms) AND stamp_ms - click_stamp_ms <= reach_ms()
+    AND (advertiser_id <> click_advertiser_id OR ad_id <> click_ad_id OR cost_micros <> click_cost_micros);

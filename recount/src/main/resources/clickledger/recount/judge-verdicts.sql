@@ -21,7 +21,7 @@ CREATE OR REPLACE TABLE fresh AS
 CREATE OR REPLACE TABLE voids AS
     WITH judged_tries AS MATERIALIZED (FROM tries WHERE id_hash IN (FROM judged)),
     clicks AS (FROM judged_tries WHERE is_click)
-    SELECT v.stamp_ms,
+    SELECT v.position, v.stamp_ms, v.click_id, v.verdict_id,
         coalesce(
             named.position,
             CASE WHEN v.stamp_ms - latest.stamp_ms <= horizon_ms()
@@ -51,4 +51,18 @@ turned AS (
         - bool_or(void_from_ms < before_ms AND void_to_ms >= before_ms)::INTEGER AS voided
     FROM spans
     GROUP BY ALL)
-SELECT advertiser_id, ad_id, event_time_ms, -voided, voided, -voided * cost_micros, false FROM turned WHERE voided <> 0;
+SELECT advertiser_id, ad_id, event_time_ms, -voided, voided, -voided * cost_micros FROM turned WHERE voided <> 0;
+
+-- 5. Verdicts whose day of waiting ended in vain, within both the slice and the period.
+INSERT INTO findings BY NAME
+FROM (
+    SELECT position, stamp_ms, click_id, verdict_id, true AS is_void
+    FROM voids
+    WHERE click_position IS NULL AND coalesce(retracted_ms - stamp_ms > day_ms(), true)
+    UNION ALL
+    SELECT r.position, r.stamp_ms, r.click_id, r.verdict_id, false
+    FROM (FROM fresh WHERE NOT is_void) r
+    ASOF LEFT JOIN (FROM fresh WHERE is_void) v
+        ON r.click_id = v.click_id AND r.verdict_id = v.verdict_id AND r.position > v.position
+    WHERE coalesce(r.stamp_ms - v.stamp_ms > reach_ms(), true) AND coalesce(r.next_void_ms - r.stamp_ms > day_ms(), true))
+WHERE in_slice(stamp_ms + day_ms()) AND stamp_ms + day_ms() >= ${start_ms} AND stamp_ms + day_ms() < ${end_ms};

@@ -27,5 +27,10 @@ CREATE MACRO window_weight(mix) AS (xor(mix, mix >> 13) * mix % 2147483647) | 1;
 
 -- What takes "every valid attempt is a click that stays" to the truth: duplicates, voids and reinstatements.
 CREATE TABLE corrections (
-    advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, clicks BIGINT, voided BIGINT, cost_micros BIGINT,
-    conflict BOOLEAN);
+    advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, clicks BIGINT, voided BIGINT, cost_micros BIGINT);
+
+-- Conflicts, and unmatched verdicts, which have a verdict id.
+CREATE TABLE findings (
+    position BIGINT, stamp_ms BIGINT, click_id VARCHAR, verdict_id VARCHAR, is_void BOOLEAN,
+    advertiser_id BIGINT, ad_id BIGINT, cost_micros BIGINT,
+    click_advertiser_id BIGINT, click_ad_id BIGINT, click_cost_micros BIGINT);

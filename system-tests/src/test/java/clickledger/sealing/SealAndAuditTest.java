@@ -140,6 +140,17 @@ class SealAndAuditTest {
     }
 
     @Test
+    void listsConflictsAndUnmatchedVerdicts() {
+        assertThat(client.list("/v1/periods/" + LONG_DAY + "/conflicts?limit=1", "conflicts")
+                        .map(conflict -> figures(conflict, "cost_micros", "click_cost_micros")))
+                .containsExactly(list(COST + 1, COST));
+        assertThat(client.list("/v1/periods/" + NEXT_DAY + "/unmatched", "verdicts")
+                        .map(verdict -> verdict.get("click_id").asString()))
+                .containsExactly("nobody");
+        assertThat(client.list("/v1/periods/" + LONG_DAY + "/unmatched", "verdicts")).isEmpty();
+    }
+
+    @Test
     void verifiesTheChainOfExports() {
         Run verify = run(
                 "verify",

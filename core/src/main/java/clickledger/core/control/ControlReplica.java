@@ -1,6 +1,7 @@
 package clickledger.core.control;
 
 import clickledger.core.backup.GapKeeper;
+import clickledger.core.rules.RuleTable;
 import clickledger.core.io.Wire;
 import clickledger.core.periods.ClusterClock;
 import clickledger.core.periods.Periods;
@@ -50,6 +51,7 @@ public final class ControlReplica implements Replica {
         ClusterClock clock = add("clock", saved, ClusterClock::new);
         GapKeeper gap = add(GapKeeper.NAME, saved, GapKeeper::new);
         add("periods", saved, (control, state) -> new Periods(control, state, clock, gap::hindrance));
+        add("rules", saved, (control, state) -> new RuleTable(control, state, clock));
         add("tokens", saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse));
         new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
         saved.keySet().forEach(this::concern);

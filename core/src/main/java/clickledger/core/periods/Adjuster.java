@@ -1,6 +1,6 @@
 package clickledger.core.periods;
 
-import static clickledger.core.periods.Waits.each;
+import static clickledger.core.replica.Futures.each;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 

@@ -1,5 +1,6 @@
 package clickledger.core.periods;
 
+import clickledger.core.replica.Futures;
 import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.control.Concern;
 import clickledger.core.control.ControlContext;
@@ -92,10 +93,8 @@ public final class ClusterClock implements Concern {
         return control.propose(new Time(nowMs)).thenCompose(_ -> handOn()).thenApply(_ -> Done.DONE);
     }
 
-    private CompletableFuture<Void> handOn() {
-        return CompletableFuture.allOf(replica.spec().shards(ShardId.Kind.CLICK).stream()
-                .map(this::handTo)
-                .toArray(CompletableFuture[]::new));
+    private CompletableFuture<?> handOn() {
+        return Futures.each(replica.spec().shards(ShardId.Kind.CLICK), this::handTo);
     }
 
     private CompletableFuture<Done> handTo(ShardId shard) {

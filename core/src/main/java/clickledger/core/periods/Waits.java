@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs the steps of one seal, and knows at any time which are unfinished and why they last failed. */
@@ -21,13 +20,6 @@ final class Waits {
 
     Waits(Loop loop) {
         this.loop = loop;
-    }
-
-    /** Starts a step for each item at once. The results come in the items' order. */
-    static <I, R> CompletableFuture<List<R>> each(List<I> items, Function<I, CompletableFuture<R>> step) {
-        List<CompletableFuture<R>> started = items.stream().map(step).toList();
-        return CompletableFuture.allOf(started.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> started.stream().map(CompletableFuture::join).toList());
     }
 
     /** Repeats a step until it succeeds. The future never fails; after {@link #stop} it never completes. */

@@ -80,6 +80,9 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new CountDownloads(node).routes());
         routes.add(new FeedRoute(node).route());
         routes.addAll(new ExplainRoutes(node, seals).routes());
+        routes.addAll(new RawClickRoutes(node).routes());
+        routes.addAll(new RuleRoutes(node, seals).routes());
+        routes.addAll(new FindingRoutes(node, seals).routes());
         routes.addAll(new AuditRoutes(node, seals).routes());
         routes.addAll(new ClusterRoutes(node, seals, tokens).routes());
         routes.addAll(new TokenRoutes(node, tokens).routes());

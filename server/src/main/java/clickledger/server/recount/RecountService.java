@@ -40,11 +40,12 @@ import org.slf4j.LoggerFactory;
  * hold for the node. It keeps the work on one period of each shard, and nothing across a restart.
  */
 public final class RecountService implements AutoCloseable {
-    private record Job(int period, CompletableFuture<Result> result) {}
+    private record Job(CompletableFuture<Result> result) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(RecountService.class);
     private static final long ANSWER_WITHIN_MS = 2000;
-    private static final long RETRY_AFTER_FAILURE_MS = 5000;
+    private static final long KEEP_RESULT_MS = 60_000;
+    private static final long KEEP_FAILURE_MS = 5000;
     private static final int MAX_QUEUED_TASKS = 1024;
     private static final int MAX_DEFAULT_THREADS = 8;
 
@@ -52,11 +53,12 @@ public final class RecountService implements AutoCloseable {
     private final LocalArchives archives;
     private final Limits limits;
     private final Path scratch;
+    private final FindingLists findings;
     private final ExecutorService worker = new ThreadPoolExecutor(
             1, 1, 0, SECONDS, new ArrayBlockingQueue<>(MAX_QUEUED_TASKS), new LowPriorityThreads("recount"));
 
-    /** Guarded by this. */
-    private final Map<ShardId, Job> jobs = new HashMap<>();
+    /** Running, or just finished. Guarded by this. */
+    private final Map<Recount, Job> jobs = new HashMap<>();
 
     /** Used by the worker alone. */
     private final Map<ShardId, ShardRecount> recounts = new HashMap<>();
@@ -67,6 +69,7 @@ public final class RecountService implements AutoCloseable {
         this.archives = archives;
         this.limits = limits;
         this.scratch = scratch;
+        this.findings = new FindingLists(scratch.resolve("findings"));
         Scratch.delete(scratch);
     }
 
@@ -84,6 +87,7 @@ public final class RecountService implements AutoCloseable {
         transport.serve(Recount.class, (_, request) -> service.recount(request));
         transport.serve(RecountAds.class, (_, request) -> service.ads(request));
         transport.serve(RecountWindows.class, (_, request) -> service.windows(request));
+        transport.serve(FindingLists.Read.class, (_, request) -> service.findings(request));
         ArchiveFiles.serve(transport, archives);
         return service;
     }
@@ -96,7 +100,7 @@ public final class RecountService implements AutoCloseable {
     }
 
     public CompletableFuture<Progress> recount(Recount request) {
-        return job(request.shard(), request.period())
+        return job(request)
                 .thenCompose(job -> job.result()
                         .thenApply(Progress::new)
                         .completeOnTimeout(new Progress(null), ANSWER_WITHIN_MS, MILLISECONDS));
@@ -110,35 +114,45 @@ public final class RecountService implements AutoCloseable {
         return whenWhole(request.shard(), request.period(), recount -> recount.windows(request.ads()));
     }
 
+    public CompletableFuture<FindingLists.Page> findings(FindingLists.Read request) {
+        if (findings.holds(request.shard(), request.period())) {
+            return findings.read(request);
+        }
+        return recount(new Recount(request.shard(), request.period())).thenCompose(progress -> {
+            if (progress.result() == null) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "the period is being recounted for this list; ask again soon");
+            }
+            return findings.read(request);
+        });
+    }
+
     /** A statement that is running ends by itself, and its files are deleted at the next start. */
     @Override
     public void close() {
         worker.shutdownNow();
     }
 
-    private synchronized CompletableFuture<Job> job(ShardId shard, int period) {
-        Job job = jobs.get(shard);
-        return job != null && job.period() == period
+    private synchronized CompletableFuture<Job> job(Recount request) {
+        Job job = jobs.get(request);
+        return job != null
                 ? CompletableFuture.completedFuture(job)
-                : wholeManifest(shard, period).thenApply(manifest -> startJob(shard, period, manifest));
+                : wholeManifest(request.shard(), request.period()).thenApply(manifest -> startJob(request, manifest));
     }
 
-    private synchronized Job startJob(ShardId shard, int period, Manifest manifest) {
-        Job job = new Job(
-                period, run(shard, period, recount -> recount.advance(manifest).result()));
-        jobs.put(shard, job);
-        job.result()
-                .exceptionallyAsync(
-                        failure -> {
-                            forget(shard, job);
-                            throw Refusal.of(failure);
-                        },
-                        CompletableFuture.delayedExecutor(RETRY_AFTER_FAILURE_MS, MILLISECONDS));
+    private synchronized Job startJob(Recount request, Manifest manifest) {
+        Job job = new Job(run(request.shard(), request.period(), recount -> {
+            findings.keep(request.shard(), recount.advance(manifest));
+            return recount.result();
+        }));
+        jobs.put(request, job);
+        job.result().whenComplete((_, failure) -> CompletableFuture.delayedExecutor(
+                        failure == null ? KEEP_RESULT_MS : KEEP_FAILURE_MS, MILLISECONDS)
+                .execute(() -> forget(request, job)));
         return job;
     }
 
-    private synchronized void forget(ShardId shard, Job job) {
-        jobs.remove(shard, job);
+    private synchronized void forget(Recount request, Job job) {
+        jobs.remove(request, job);
     }
 
     private <T> CompletableFuture<T> whenWhole(ShardId shard, int period, Function<ShardRecount, T> query) {

@@ -98,6 +98,10 @@ final class ShardRecount implements AutoCloseable {
         return new Windows(sums);
     }
 
+    void saveFindings(Path file) {
+        recount.saveFindings(file);
+    }
+
     @Override
     public void close() {
         recount.close();

@@ -1,0 +1,68 @@
+package clickledger.core.rules;
+
+import clickledger.core.clicks.Search.ClickSum;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.rules.RuleRequests.PeriodShare;
+import clickledger.core.rules.RuleRequests.Touched;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Works out what rules would void, a few at a time. */
+final class Previews {
+    private static final int MAX_RUNNING = 2;
+
+    /** A preview gives up a little before its caller does, so that the caller hears why. */
+    private static final long TIME_MS = RuleRequests.PREVIEW_TIMEOUT_MS - 15_000;
+
+    private final ReplicaContext context;
+    private int running;
+
+    Previews(ReplicaContext context) {
+        this.context = context;
+    }
+
+    CompletableFuture<Touched> of(RuleTerms terms) {
+        if (running == MAX_RUNNING) {
+            throw new Refusal(Refusal.Code.OVERLOADED, MAX_RUNNING + " previews are running already");
+        }
+        long deadlineMs = context.loop().elapsedMs() + TIME_MS;
+        ClickLogs logs = new ClickLogs(context, () -> {
+            if (context.loop().elapsedMs() > deadlineMs) {
+                throw new Refusal(Refusal.Code.INVALID, "the preview takes too long; ask for a shorter time");
+            }
+        });
+        CompletableFuture<Touched> touched = logs.ends().thenCompose(ends -> sum(terms, logs, ClickLogs.positions(ends)));
+        running++;
+        return touched.whenComplete((_, _) -> running--);
+    }
+
+    private CompletableFuture<Touched> sum(RuleTerms terms, ClickLogs logs, List<Long> end) {
+        List<Long> start = Collections.nCopies(end.size(), 0L);
+        SortedMap<Integer, PeriodShare> periods = new TreeMap<>();
+        Integer limit = terms.maxClicksPerMinute();
+        BurstCounts counts = new BurstCounts();
+        CompletableFuture<?> summed = limit == null
+                ? logs.sum(terms.filter(), false, start, end, sum -> add(periods, sum))
+                : logs.sum(terms.filter(), true, start, end, counts::add)
+                        .thenCompose(_ -> logs.sum(terms.filter(), true, start, end, sum -> {
+                            if (counts.of(sum.burst()) > limit) {
+                                add(periods, sum);
+                            }
+                        }));
+        return summed.thenApply(_ -> new Touched(List.copyOf(periods.values())));
+    }
+
+    private void add(SortedMap<Integer, PeriodShare> periods, ClickSum sum) {
+        int period = context.spec().calendar().periodOf(sum.burst().startMs());
+        periods.merge(
+                period,
+                new PeriodShare(period, sum.clicks(), BigInteger.valueOf(sum.costMicros())),
+                (one, other) ->
+                        new PeriodShare(period, one.clicks() + other.clicks(), one.costMicros().add(other.costMicros())));
+    }
+}

@@ -1,0 +1,137 @@
+package clickledger.core.rules;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import clickledger.core.clicks.ClickRules;
+import clickledger.core.clicks.Search;
+import clickledger.core.clicks.Search.Burst;
+import clickledger.core.ids.ClickFilter;
+import clickledger.core.ids.StoredAttempt;
+import clickledger.core.model.Attempt;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds one rule's clicks, each exactly once, pass after pass. What it finds follows from the {@link Pass} and the click
+ * shards' logs alone, so a new leader builds another from the logged pass and finds the very rest.
+ */
+final class Sweep {
+    /** With the longest ids and reason, their voids still fit one request. */
+    private static final int CLICKS_A_STEP = 10_000;
+
+    /** A void reaches 60 days back, and is sent within the hour. */
+    private static final long VOID_REACH_MS = 60 * ClickRules.MAX_AGE_MS - 3_600_000;
+
+    private final ClickLogs logs;
+    private final RuleTerms terms;
+
+    /** The bursts over the limit that have clicks in this pass, and whether they have earlier clicks left to void. */
+    private final Map<Burst, Boolean> offenders = new HashMap<>();
+
+    /** Once a pass is prepared, they include all before its end. */
+    private final BurstCounts counts = new BurstCounts();
+
+    private boolean prepared;
+    private Pass pass;
+    private ClickFilter filter;
+    private long @Nullable [] fingerprints;
+
+    Sweep(ClickLogs logs, RuleTerms terms, Pass pass) {
+        this.logs = logs;
+        this.terms = terms;
+        this.pass = pass;
+        this.filter = terms.filter();
+    }
+
+    Pass pass() {
+        return pass;
+    }
+
+    /** Moves the pass on, or starts the next, and gives each shard's clicks that it found on the way. */
+    CompletableFuture<List<List<Attempt>>> step() {
+        CompletableFuture<?> ready = pass.isComplete() ? beginPass() : prepared ? completedFuture(pass) : prepare();
+        return ready.thenCompose(_ -> logs.each(this::select)).thenApply(found -> {
+            List<List<Attempt>> clicks = IntStream.range(0, found.size())
+                    .mapToObj(shard -> found.get(shard).attempts().stream()
+                            .filter(click -> isWanted(click, pass.from().get(shard)))
+                            .map(StoredAttempt::attempt)
+                            .toList())
+                    .toList();
+            pass = pass.movedTo(found.stream().map(Search.Attempts::nextPosition).toList());
+            return clicks;
+        });
+    }
+
+    private CompletableFuture<?> beginPass() {
+        return logs.ends()
+                .thenCompose(ends -> {
+                    long endMs = ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
+                    pass = new Pass(pass.end(), pass.end(), ClickLogs.positions(ends), pass.endMs(), endMs);
+                    return prepare();
+                })
+                .thenRun(() -> {
+                    if (offenders.containsValue(true)) {
+                        pass = pass.movedTo(logStarts());
+                    }
+                });
+    }
+
+    private CompletableFuture<?> prepare() {
+        // A click that arrives in this pass is at most a day older than its start. Bursts count whole or not at all.
+        long oldestMs = ClickRules.windowStartMs(
+                Math.max(pass.fromMs() - ClickRules.MAX_AGE_MS, pass.endMs() - VOID_REACH_MS));
+        List<Long> counted = prepared ? pass.from() : logStarts();
+        prepared = true;
+        filter = terms.filter().within(oldestMs, Long.MAX_VALUE);
+        Integer limit = terms.maxClicksPerMinute();
+        if (limit == null) {
+            return completedFuture(pass);
+        }
+        counts.forgetBefore(oldestMs);
+        BurstCounts fresh = new BurstCounts();
+        return logs.sum(filter, true, counted, pass.from(), counts::add)
+                .thenCompose(_ -> logs.sum(filter, true, pass.from(), pass.end(), fresh::add))
+                .thenRun(() -> findOffenders(fresh, limit));
+    }
+
+    private void findOffenders(BurstCounts fresh, int limit) {
+        offenders.clear();
+        fresh.forEach((burst, clicks) -> {
+            int earlier = counts.add(burst, clicks);
+            if (earlier + clicks > limit) {
+                offenders.put(burst, earlier > 0 && earlier <= limit);
+            }
+        });
+        fingerprints = offenders.keySet().stream().mapToLong(Burst::fingerprint).sorted().toArray();
+        LongSummaryStatistics startsMs = offenders.keySet().stream().mapToLong(Burst::startMs).summaryStatistics();
+        filter = filter.within(startsMs.getMin(), startsMs.getMax() + Burst.MINUTE_MS);
+    }
+
+    private CompletableFuture<Search.Attempts> select(int shard) {
+        long at = pass.at().get(shard);
+        long end = pass.end().get(shard);
+        if (at == end || (fingerprints != null && fingerprints.length == 0)) {
+            return completedFuture(new Search.Attempts(List.of(), end));
+        }
+        int limit = Math.ceilDiv(CLICKS_A_STEP, pass.at().size());
+        return logs.ask(shard, new Search.SelectClicks(filter, fingerprints, at, end, limit));
+    }
+
+    private boolean isWanted(StoredAttempt click, long firstNewPosition) {
+        if (terms.maxClicksPerMinute() == null) {
+            return true;
+        }
+        Boolean hasEarlierClicks = offenders.get(Burst.of(click.attempt()));
+        return hasEarlierClicks != null && (hasEarlierClicks || click.position() >= firstNewPosition);
+    }
+
+    private List<Long> logStarts() {
+        return Collections.nCopies(pass.at().size(), 0L);
+    }
+}
