@@ -64,7 +64,8 @@ public record Findings(Path file) {
         try (Database database = new Database(LIMITS, file.resolveSibling("spill"))) {
             database.set("findings", Database.parquet(List.of(file)));
             database.query(
-                    "FROM ${findings} WHERE " + kind + " AND position >= " + fromPosition + " ORDER BY position LIMIT " + limit,
+                    "FROM ${findings} WHERE " + kind + " AND position >= " + fromPosition + " ORDER BY position LIMIT "
+                            + limit,
                     row -> page.add(reader.read(row)));
         }
         return page;

@@ -50,7 +50,7 @@ final class SliceRecount {
                 0,
                 database.number("SELECT count(*) FROM corrections WHERE voided = 0"),
                 database.number("SELECT count(*) FROM findings WHERE verdict_id IS NULL"),
- database.number("SELECT count(verdict_id) FROM findings"));
+                database.number("SELECT count(verdict_id) FROM findings"));
     }
 
     private void loadUntilSettled() {

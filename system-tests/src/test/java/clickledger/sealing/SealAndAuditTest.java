@@ -147,7 +147,8 @@ class SealAndAuditTest {
         assertThat(client.list("/v1/periods/" + NEXT_DAY + "/unmatched", "verdicts")
                         .map(verdict -> verdict.get("click_id").asString()))
                 .containsExactly("nobody");
-        assertThat(client.list("/v1/periods/" + LONG_DAY + "/unmatched", "verdicts")).isEmpty();
+        assertThat(client.list("/v1/periods/" + LONG_DAY + "/unmatched", "verdicts"))
+                .isEmpty();
     }
 
     @Test

@@ -1,7 +1,6 @@
 package clickledger.core.control;
 
 import clickledger.core.backup.GapKeeper;
-import clickledger.core.rules.RuleTable;
 import clickledger.core.io.Wire;
 import clickledger.core.periods.ClusterClock;
 import clickledger.core.periods.Periods;
@@ -11,6 +10,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.rules.RuleTable;
 import clickledger.core.tokens.TokenTable;
 import java.util.List;
 import java.util.Map;

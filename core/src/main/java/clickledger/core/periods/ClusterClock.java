@@ -1,11 +1,11 @@
 package clickledger.core.periods;
 
-import clickledger.core.replica.Futures;
 import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.control.Concern;
 import clickledger.core.control.ControlContext;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;

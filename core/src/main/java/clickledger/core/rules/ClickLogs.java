@@ -28,10 +28,12 @@ record ClickLogs(ReplicaContext context, Runnable requireWanted) {
 
     <R> CompletableFuture<R> ask(int shard, Request<R> request) {
         requireWanted.run();
-        return context.shards().callLeader(ShardId.click(shard), request, TIMEOUT_MS).exceptionally(failure -> {
-            Refusal refusal = Refusal.of(failure);
-            throw new Refusal(refusal.code(), ShardId.click(shard) + ": " + refusal.getMessage());
-        });
+        return context.shards()
+                .callLeader(ShardId.click(shard), request, TIMEOUT_MS)
+                .exceptionally(failure -> {
+                    Refusal refusal = Refusal.of(failure);
+                    throw new Refusal(refusal.code(), ShardId.click(shard) + ": " + refusal.getMessage());
+                });
     }
 
     CompletableFuture<List<Search.End>> ends() {
@@ -43,7 +45,8 @@ record ClickLogs(ReplicaContext context, Runnable requireWanted) {
     }
 
     /** Gives partial sums of the clicks between two positions of each shard. A key may come many times. */
-    CompletableFuture<?> sum(ClickFilter filter, boolean byBurst, List<Long> from, List<Long> end, Consumer<ClickSum> into) {
+    CompletableFuture<?> sum(
+            ClickFilter filter, boolean byBurst, List<Long> from, List<Long> end, Consumer<ClickSum> into) {
         return each(shard -> sum(shard, new Search.SumClicks(filter, byBurst, from.get(shard), end.get(shard)), into));
     }
 
@@ -55,7 +58,8 @@ record ClickLogs(ReplicaContext context, Runnable requireWanted) {
             part.sums().forEach(into);
             return sum(
                     shard,
-                    new Search.SumClicks(request.filter(), request.byBurst(), part.nextPosition(), request.endPosition()),
+                    new Search.SumClicks(
+                            request.filter(), request.byBurst(), part.nextPosition(), request.endPosition()),
                     into);
         });
     }

@@ -36,7 +36,8 @@ final class Previews {
                 throw new Refusal(Refusal.Code.INVALID, "the preview takes too long; ask for a shorter time");
             }
         });
-        CompletableFuture<Touched> touched = logs.ends().thenCompose(ends -> sum(terms, logs, ClickLogs.positions(ends)));
+        CompletableFuture<Touched> touched =
+                logs.ends().thenCompose(ends -> sum(terms, logs, ClickLogs.positions(ends)));
         running++;
         return touched.whenComplete((_, _) -> running--);
     }
@@ -62,7 +63,7 @@ final class Previews {
         periods.merge(
                 period,
                 new PeriodShare(period, sum.clicks(), BigInteger.valueOf(sum.costMicros())),
-                (one, other) ->
-                        new PeriodShare(period, one.clicks() + other.clicks(), one.costMicros().add(other.costMicros())));
+                (one, other) -> new PeriodShare(
+                        period, one.clicks() + other.clicks(), one.costMicros().add(other.costMicros())));
     }
 }

@@ -5,7 +5,8 @@ import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A fraud rule and how far it has got. Rules are numbered from 1, and never change their terms. */
-public record Rule(long id, RuleTerms terms, Act created, @Nullable Act retracted, Outcome outcome) {
+public record Rule(
+        long id, RuleTerms terms, Act created, @Nullable Act retracted, Outcome outcome) {
     /** The first three follow each other. Any but the last two can turn into {@link #RETRACTING}. */
     public enum State {
         /** It is voiding the clicks that were stored before it. */

@@ -134,11 +134,14 @@ final class RuleRunner {
         Outcome before = describe(stored.rule()).outcome();
         // A pass counts as checked only in the step after its last find, when its voids are stored.
         boolean checked = pass.isComplete() && all.isEmpty();
-        boolean over = pass.endMs() - ClickRules.MAX_AGE_MS >= stored.rule().terms().filter().toEventMs();
+        boolean over = pass.endMs() - ClickRules.MAX_AGE_MS
+                >= stored.rule().terms().filter().toEventMs();
         Outcome outcome = new Outcome(
                 !checked ? before.state() : over ? State.DONE : State.WATCHING,
                 before.voidedClicks() + all.size(),
-                before.voidedCostMicros().add(BigInteger.valueOf(all.stream().mapToLong(Attempt::costMicros).sum())),
+                before.voidedCostMicros()
+                        .add(BigInteger.valueOf(
+                                all.stream().mapToLong(Attempt::costMicros).sum())),
                 checked ? Long.valueOf(pass.endMs()) : before.checkedThroughMs(),
                 null);
         checkedThroughMs = outcome.checkedThroughMs();
@@ -151,7 +154,9 @@ final class RuleRunner {
             return completedFuture(pauseMs);
         }
         loggedAtMs = loop.elapsedMs();
-        List<List<ClickKey>> outbox = all.isEmpty() ? List.of() : clicks.stream().map(RuleRunner::keys).toList();
+        List<List<ClickKey>> outbox = all.isEmpty()
+                ? List.of()
+                : clicks.stream().map(RuleRunner::keys).toList();
         List<Long> voidsFrom = work.voidsFrom().isEmpty() && !all.isEmpty() ? pass.end() : work.voidsFrom();
         return table.propose(new Stepped(id, outcome, new Work(work.step() + 1, pass, voidsFrom, outbox)))
                 .thenApply(_ -> pauseMs);
@@ -164,7 +169,10 @@ final class RuleRunner {
                 ? completedFuture(Done.DONE)
                 : logs.ends()
                         .thenCompose(ends -> logs.each(shard -> retract(
-                                stored.rule(), shard, voidsFrom.get(shard), ends.get(shard).position())));
+                                stored.rule(),
+                                shard,
+                                voidsFrom.get(shard),
+                                ends.get(shard).position())));
         return retracted.thenCompose(_ -> finish(stored, State.RETRACTED, null));
     }
 
@@ -192,7 +200,8 @@ final class RuleRunner {
     private CompletableFuture<Long> finish(Stored stored, State state, @Nullable String why) {
         Work work = stored.work();
         Outcome outcome = describe(stored.rule()).outcome().in(state, why);
-        return table.propose(new Stepped(id, outcome, new Work(work.step() + 1, work.pass(), work.voidsFrom(), List.of())))
+        return table.propose(
+                        new Stepped(id, outcome, new Work(work.step() + 1, work.pass(), work.voidsFrom(), List.of())))
                 .thenApply(_ -> 0L);
     }
 
@@ -200,7 +209,8 @@ final class RuleRunner {
         CompletableFuture<Done> done = completedFuture(Done.DONE);
         return verdicts.isEmpty()
                 ? done
-                : done.thenCompose(_ -> logs.ask(shard, new StoreVerdicts(verdicts))).thenApply(_ -> Done.DONE);
+                : done.thenCompose(_ -> logs.ask(shard, new StoreVerdicts(verdicts)))
+                        .thenApply(_ -> Done.DONE);
     }
 
     private static List<ClickKey> keys(List<Attempt> clicks) {

@@ -83,7 +83,8 @@ public final class RuleTable implements Concern {
                     create.terms().requireWithinReach(nowMs);
                     return new Created(create.key(), create.terms(), new Act(nowMs, create.by()));
                 });
-            case RuleRequests.Retract retract -> log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by())));
+            case RuleRequests.Retract retract ->
+                log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by())));
             case RuleRequests.GetRule(long id) -> control.read(() -> shown(stored(id)));
             case RuleRequests.ListRules list -> control.read(() -> list(list));
             case RuleRequests.Preview(RuleTerms terms) ->
@@ -129,7 +130,8 @@ public final class RuleTable implements Concern {
                 return known.rule();
             }
         }
-        List<Rule> voiding = rules.stream().map(Stored::rule).filter(Rule::isVoiding).toList();
+        List<Rule> voiding =
+                rules.stream().map(Stored::rule).filter(Rule::isVoiding).toList();
         long withLimit = voiding.stream()
                 .filter(rule -> rule.terms().maxClicksPerMinute() != null)
                 .count();
@@ -138,8 +140,9 @@ public final class RuleTable implements Concern {
                 || (entry.terms().maxClicksPerMinute() != null && withLimit == MAX_VOIDING_WITH_LIMIT)) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
-                    "a cluster holds " + MAX_RULES + " rules, of which " + MAX_VOIDING + " may be applying or watching, "
-                            + MAX_VOIDING_WITH_LIMIT + " of them with max_clicks_per_minute");
+                    "a cluster holds " + MAX_RULES + " rules, of which " + MAX_VOIDING
+                            + " may be applying or watching, " + MAX_VOIDING_WITH_LIMIT
+                            + " of them with max_clicks_per_minute");
         }
         Rule rule = new Rule(rules.size() + 1L, entry.terms(), entry.act(), null, Outcome.NEW);
         Pass pass = Pass.beforeFirst(control.replica().spec().clickShards());
@@ -155,10 +158,13 @@ public final class RuleTable implements Concern {
             return rule;
         }
         if (entry.act().atMs() - rule.created().atMs() > RuleTerms.REACH_MS) {
-            throw new Refusal(Refusal.Code.CONFLICT, "rule " + rule.id() + " is over 59 days old, and its voids are final");
+            throw new Refusal(
+                    Refusal.Code.CONFLICT, "rule " + rule.id() + " is over 59 days old, and its voids are final");
         }
         Outcome retracting = rule.outcome().in(State.RETRACTING, null);
-        return replace(new Rule(rule.id(), rule.terms(), rule.created(), entry.act(), retracting), stored.work().next());
+        return replace(
+                new Rule(rule.id(), rule.terms(), rule.created(), entry.act(), retracting),
+                stored.work().next());
     }
 
     private Rule step(Stepped entry) {
@@ -186,8 +192,10 @@ public final class RuleTable implements Concern {
 
     private RuleRequests.Rules list(RuleRequests.ListRules request) {
         List<Stored> older = rules.subList(0, Math.clamp(request.belowId() - 1, 0, rules.size()));
-        return new RuleRequests.Rules(
-                older.reversed().stream().limit(request.limit()).map(this::shown).toList());
+        return new RuleRequests.Rules(older.reversed().stream()
+                .limit(request.limit())
+                .map(this::shown)
+                .toList());
     }
 
     /** A runner knows more than it has logged: how far it has found nothing, and what holds it up. */

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * Which clicks a rule voids: all that the filter matches, or with a limit, all those of them in each {@link
  * clickledger.core.clicks.Search.Burst} that has more.
  */
-public record RuleTerms(ClickFilter filter, @Nullable Integer maxClicksPerMinute, @Nullable String reason) {
+public record RuleTerms(
+        ClickFilter filter,
+        @Nullable Integer maxClicksPerMinute,
+        @Nullable String reason) {
     /** A day short of what a verdict reaches, which leaves a rule the time to get through its clicks. */
     static final long REACH_MS = 59 * BillingCalendar.DAY_MS;
 

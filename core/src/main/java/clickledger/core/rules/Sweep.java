@@ -63,7 +63,8 @@ final class Sweep {
                             .map(StoredAttempt::attempt)
                             .toList())
                     .toList();
-            pass = pass.movedTo(found.stream().map(Search.Attempts::nextPosition).toList());
+            pass = pass.movedTo(
+                    found.stream().map(Search.Attempts::nextPosition).toList());
             return clicks;
         });
     }
@@ -71,7 +72,8 @@ final class Sweep {
     private CompletableFuture<?> beginPass() {
         return logs.ends()
                 .thenCompose(ends -> {
-                    long endMs = ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
+                    long endMs =
+                            ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
                     pass = new Pass(pass.end(), pass.end(), ClickLogs.positions(ends), pass.endMs(), endMs);
                     return prepare();
                 })
@@ -84,8 +86,8 @@ final class Sweep {
 
     private CompletableFuture<?> prepare() {
         // A click that arrives in this pass is at most a day older than its start. Bursts count whole or not at all.
-        long oldestMs = ClickRules.windowStartMs(
-                Math.max(pass.fromMs() - ClickRules.MAX_AGE_MS, pass.endMs() - VOID_REACH_MS));
+        long oldestMs =
+                ClickRules.windowStartMs(Math.max(pass.fromMs() - ClickRules.MAX_AGE_MS, pass.endMs() - VOID_REACH_MS));
         List<Long> counted = prepared ? pass.from() : logStarts();
         prepared = true;
         filter = terms.filter().within(oldestMs, Long.MAX_VALUE);
@@ -108,8 +110,12 @@ final class Sweep {
                 offenders.put(burst, earlier > 0 && earlier <= limit);
             }
         });
-        fingerprints = offenders.keySet().stream().mapToLong(Burst::fingerprint).sorted().toArray();
-        LongSummaryStatistics startsMs = offenders.keySet().stream().mapToLong(Burst::startMs).summaryStatistics();
+        fingerprints = offenders.keySet().stream()
+                .mapToLong(Burst::fingerprint)
+                .sorted()
+                .toArray();
+        LongSummaryStatistics startsMs =
+                offenders.keySet().stream().mapToLong(Burst::startMs).summaryStatistics();
         filter = filter.within(startsMs.getMin(), startsMs.getMax() + Burst.MINUTE_MS);
     }
 

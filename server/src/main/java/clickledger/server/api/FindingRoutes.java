@@ -59,10 +59,12 @@ final class FindingRoutes {
 
     record Conflicts(List<Conflict> conflicts, @Nullable String nextCursor) {}
 
-    record UnmatchedVerdicts(List<UnmatchedVerdict> verdicts, @Nullable String nextCursor) {}
+    record UnmatchedVerdicts(
+            List<UnmatchedVerdict> verdicts, @Nullable String nextCursor) {}
 
     /** One page while it is filled. Only one of its lists is used. */
-    private record Listing(int period, boolean ofConflicts, int limit, List<Conflict> conflicts, List<UnmatchedVerdict> verdicts) {
+    private record Listing(
+            int period, boolean ofConflicts, int limit, List<Conflict> conflicts, List<UnmatchedVerdict> verdicts) {
         int room() {
             return limit - conflicts.size() - verdicts.size();
         }
@@ -75,12 +77,15 @@ final class FindingRoutes {
 
     List<Route> routes() {
         return List.of(
-                Route.get("/v1/periods/{period}/conflicts", "A sealed period's duplicates that differed from their click")
+                Route.get(
+                                "/v1/periods/{period}/conflicts",
+                                "A sealed period's duplicates that differed from their click")
                         .allow(Role.FRAUD, Role.FINANCE)
                         .paged()
                         .json(Conflicts.class, call -> {
                             Listing listing = listing(call, true);
-                            return list(call, listing).thenApply(next -> new Conflicts(listing.conflicts(), encode(next)));
+                            return list(call, listing)
+                                    .thenApply(next -> new Conflicts(listing.conflicts(), encode(next)));
                         }),
                 Route.get("/v1/periods/{period}/unmatched", "The verdicts that a sealed period reports as unmatched")
                         .allow(Role.FRAUD, Role.FINANCE)
@@ -111,7 +116,8 @@ final class FindingRoutes {
             return CompletableFuture.completedFuture(at);
         }
         ShardId shard = ShardId.click(at.shard());
-        List<Integer> serving = node.shards().servingNodes(shard).stream().sorted().toList();
+        List<Integer> serving =
+                node.shards().servingNodes(shard).stream().sorted().toList();
         if (serving.isEmpty()) {
             throw Problem.unavailable("no replica of " + shard + " serves");
         }

@@ -55,14 +55,15 @@ final class RawClickRoutes {
     }
 
     List<Route> routes() {
-        return List.of(Route.get("/v1/advertisers/{advertiser}/ads/{ad}/clicks", "An ad's raw clicks and their duplicates")
-                .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
-                .query(
-                        Parameter.required("from", "Event times from this one on."),
-                        Parameter.required("to", "Event times before this one."),
-                        Parameter.optional("source", "Only this source's."))
-                .paged()
-                .json(RawClicks.class, this::clicks));
+        return List.of(
+                Route.get("/v1/advertisers/{advertiser}/ads/{ad}/clicks", "An ad's raw clicks and their duplicates")
+                        .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
+                        .query(
+                                Parameter.required("from", "Event times from this one on."),
+                                Parameter.required("to", "Event times before this one."),
+                                Parameter.optional("source", "Only this source's."))
+                        .paged()
+                        .json(RawClicks.class, this::clicks));
     }
 
     private CompletableFuture<RawClicks> clicks(Call call) {
@@ -79,7 +80,8 @@ final class RawClickRoutes {
         if (at.isEnd(node.spec()) || page.size() == limit || searchesLeft == 0) {
             return CompletableFuture.completedFuture(new RawClicks(page, at.encode(node.spec())));
         }
-        Search.SelectAttempts search = new Search.SelectAttempts(filter, at.position(), Long.MAX_VALUE, limit - page.size());
+        Search.SelectAttempts search =
+                new Search.SelectAttempts(filter, at.position(), Long.MAX_VALUE, limit - page.size());
         return node.ask(ShardId.click(at.shard()), search).thenComposeAsync(found -> {
             found.attempts().forEach(row -> page.add(RawClick.of(row)));
             LogCursor next = found.nextPosition() == Long.MAX_VALUE

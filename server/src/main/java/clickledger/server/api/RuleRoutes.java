@@ -120,14 +120,15 @@ final class RuleRoutes {
                         .audited()
                         .json(
                                 RuleInfo.class,
-                                call -> ask(new RuleRequests.Retract(call.id("rule"), call.caller().name()))));
+                                call -> ask(new RuleRequests.Retract(
+                                        call.id("rule"), call.caller().name()))));
     }
 
     private CompletableFuture<Preview> preview(Call call) {
         return node.shards()
                 .callLeader(ShardId.CONTROL, new RuleRequests.Preview(terms(call)), RuleRequests.PREVIEW_TIMEOUT_MS)
-                .thenCompose(touched ->
-                        seals.oldestUnsealed(SEALS_TIMEOUT_MS).thenApply(open -> preview(touched.periods(), open.period())));
+                .thenCompose(touched -> seals.oldestUnsealed(SEALS_TIMEOUT_MS)
+                        .thenApply(open -> preview(touched.periods(), open.period())));
     }
 
     private static Preview preview(List<PeriodShare> shares, int firstUnsealed) {
@@ -144,7 +145,8 @@ final class RuleRoutes {
     }
 
     private CompletableFuture<RuleInfo> create(Call call) {
-        return ask(new RuleRequests.Create(UUID.randomUUID().toString(), terms(call), call.caller().name()))
+        return ask(new RuleRequests.Create(
+                        UUID.randomUUID().toString(), terms(call), call.caller().name()))
                 .thenApply(rule -> {
                     call.noteForAudit("rule " + rule.ruleId());
                     return rule;
@@ -156,7 +158,8 @@ final class RuleRoutes {
         long belowId = cursor == null ? Long.MAX_VALUE : cursor.belowId();
         return node.ask(ShardId.CONTROL, new RuleRequests.ListRules(belowId, call.limit()))
                 .thenApply(page -> {
-                    long lastId = page.rules().isEmpty() ? 1 : page.rules().getLast().id();
+                    long lastId =
+                            page.rules().isEmpty() ? 1 : page.rules().getLast().id();
                     return new Rules(
                             page.rules().stream().map(RuleInfo::of).toList(),
                             lastId == 1 ? null : Cursors.encode(new RuleCursor(lastId)));

@@ -20,11 +20,16 @@ final class RuleTermsReader {
     static RuleTerms read(JsonNode body) {
         for (String field : body.propertyNames()) {
             if (!FIELDS.contains(field)) {
-                throw Problem.invalid(Values.quote(field) + " is no field of a rule; they are " + String.join(", ", FIELDS));
+                throw Problem.invalid(
+                        Values.quote(field) + " is no field of a rule; they are " + String.join(", ", FIELDS));
             }
         }
         ClickFilter filter = new ClickFilter(
-                id(body, "advertiser_id"), id(body, "ad_id"), text(body, "source"), time(body, "from"), time(body, "to"));
+                id(body, "advertiser_id"),
+                id(body, "ad_id"),
+                text(body, "source"),
+                time(body, "from"),
+                time(body, "to"));
         Long limit = id(body, "max_clicks_per_minute");
         if (filter.fromEventMs() >= filter.toEventMs()) {
             throw Problem.invalid("from must be before to");
@@ -33,7 +38,8 @@ final class RuleTermsReader {
             throw Problem.invalid("ad_id needs advertiser_id, since each advertiser numbers its own ads");
         }
         if (filter.advertiserId() == null && filter.source() == null && limit == null) {
-            throw Problem.invalid("a rule needs source, advertiser_id or max_clicks_per_minute; it would void every click");
+            throw Problem.invalid(
+                    "a rule needs source, advertiser_id or max_clicks_per_minute; it would void every click");
         }
         if (limit != null && limit > MAX_LIMIT) {
             throw Problem.invalid("max_clicks_per_minute must be at most " + MAX_LIMIT);

@@ -120,7 +120,8 @@ public final class RecountService implements AutoCloseable {
         }
         return recount(new Recount(request.shard(), request.period())).thenCompose(progress -> {
             if (progress.result() == null) {
-                throw new Refusal(Refusal.Code.UNAVAILABLE, "the period is being recounted for this list; ask again soon");
+                throw new Refusal(
+                        Refusal.Code.UNAVAILABLE, "the period is being recounted for this list; ask again soon");
             }
             return findings.read(request);
         });
@@ -145,9 +146,10 @@ public final class RecountService implements AutoCloseable {
             return recount.result();
         }));
         jobs.put(request, job);
-        job.result().whenComplete((_, failure) -> CompletableFuture.delayedExecutor(
-                        failure == null ? KEEP_RESULT_MS : KEEP_FAILURE_MS, MILLISECONDS)
-                .execute(() -> forget(request, job)));
+        job.result()
+                .whenComplete((_, failure) -> CompletableFuture.delayedExecutor(
+                                failure == null ? KEEP_RESULT_MS : KEEP_FAILURE_MS, MILLISECONDS)
+                        .execute(() -> forget(request, job)));
         return job;
     }
 

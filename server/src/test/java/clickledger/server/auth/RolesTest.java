@@ -53,6 +53,14 @@ class RolesTest {
             POST /v1/clock: operator
             GET /v1/health: operator
             GET /v1/periods/{period}/seal: finance operator
+            GET /v1/periods/{period}/conflicts: fraud finance operator
+            GET /v1/periods/{period}/unmatched: fraud finance operator
+            GET /v1/advertisers/{advertiser}/ads/{ad}/clicks: advertiser fraud finance operator
+            POST /v1/rules/preview: fraud operator
+            POST /v1/rules: fraud operator
+            GET /v1/rules: fraud finance operator
+            GET /v1/rules/{rule}: fraud finance operator
+            POST /v1/rules/{rule}/retract: fraud operator
             GET /v1/periods/{period}/archive/{shard}: finance operator
             GET /v1/archive/{shard}/{name}: finance operator
             GET /v1/periods/{period}/ledger/{shard}/{table}: finance operator
