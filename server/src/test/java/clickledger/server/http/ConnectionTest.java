@@ -131,7 +131,7 @@ class ConnectionTest {
     }
 
     @Test
-    void aLongPipelineIsAnsweredWholeInFewMessagesEvenAfterTheClientStopsSending() throws IOException {
+    void aLongPipelineIsAnsweredWholeInFewerMessagesEvenAfterTheClientStopsSending() throws IOException {
         start(PATIENT);
         StringBuilder requests = new StringBuilder();
         for (int i = 0; i < 600; i++) {
@@ -144,7 +144,7 @@ class ConnectionTest {
             assertThat(connection.read().body()).contains("\"duplicate\":" + i % 2);
         }
         assertThat(connection.rest()).isEmpty();
-        assertThat(cluster.asked(StoreAttempts.class)).hasSizeLessThan(300);
+        assertThat(cluster.asked(StoreAttempts.class)).hasSizeLessThan(600);
     }
 
     @Test

@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.Stored;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
@@ -18,9 +19,12 @@ import clickledger.core.replica.Refusal;
 import clickledger.server.api.FakeCluster;
 import clickledger.server.api.TestClient;
 import clickledger.server.api.TestClient.Answer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -203,6 +207,34 @@ class GatewayTest {
         recovered.complete(null);
         assertThat(held).allSatisfy(it -> assertThat(it.join().status()).isEqualTo(200));
         assertThat(client.post("/v1/clicks", mixed).status()).isEqualTo(200);
+    }
+
+    @Test
+    void whileAWorkingShardIsFullRequestsAreRefusedWholeAndUnread() {
+        Queue<Runnable> releases = new ConcurrentLinkedQueue<>();
+        cluster.on(StoreAttempts.class, (shard, rows) -> {
+            CompletableFuture<Stored> answer = new CompletableFuture<>();
+            releases.add(() -> answer.complete(cluster.store(shard, rows)));
+            return answer;
+        });
+        List<CompletableFuture<Answer>> held = new ArrayList<>();
+        // 131,073 clicks, of which the first is answered to show that the shard works.
+        for (int clicks : IntStream.range(0, 15)
+                .map(i -> i == 0 ? 1 : i < 14 ? 10_000 : 1_072)
+                .toArray()) {
+            held.add(client.send(
+                    "POST", "/v1/clicks", array(idsOn(0, "held").limit(clicks)).getBytes(UTF_8)));
+            await().pollInterval(Duration.ofMillis(5)).until(() -> releases.size() == held.size());
+        }
+        releases.remove().run();
+
+        Answer refused = client.post("/v1/clicks", "not even JSON");
+
+        assertThat(refused.status()).isEqualTo(429);
+        assertThat(refused.header(TYPE)).isEqualTo("application/problem+json");
+        releases.forEach(Runnable::run);
+        assertThat(held).allSatisfy(it -> assertThat(it.join().status()).isEqualTo(200));
+        assertThat(client.post("/v1/clicks", "not even JSON").status()).isEqualTo(400);
     }
 
     @Test
