@@ -36,3 +36,11 @@ inside their hashes, and the chain goes on across the change.
 
 Sealing waits for an operator because a seal is for good, and the recount can't see the gap: archive and ledger lack the
 same clicks, and agree. Accepting must quote the gap's time, so a script can't do it without having read it.
+
+## Under load
+
+Three local nodes at 100,000 attempts/s, on a machine with a load of 30 to 50 on 32 cores; one run. The first backup copied 436 MB
+in 17 s, and the next, straight after, 70 MB in 14 s. Ten of those seconds are the wait for the control shard's checkpoint.
+Neither repeated a round. The rate held, and the watermark's lag stayed under 5 s. Confirmation p99 was 33 to 190 ms in the
+5-second samples during the backups and 32 to 51 ms in most around them, but the machine was too noisy to blame the backup.
+That snapshot of 7.8 million attempts was restored onto five local nodes in 7 s, and they became healthy.

@@ -58,6 +58,20 @@ final class Schedule {
         return world;
     }
 
+    Faults faults() {
+        return faults;
+    }
+
+    /** For a restored cluster: its clients are the old one's, and may rely on what was confirmed before the gap. */
+    void continueFrom(Schedule old, long completeThroughMs) {
+        writers.sent.addAll(old.writers.sent);
+        writers.certainlyNotStored.addAll(old.writers.certainlyNotStored);
+        old.writers.confirmed.stream()
+                .filter(told -> told.stampMs() < completeThroughMs)
+                .forEach(writers.confirmed::add);
+        time.advanceTo(old.time.nowMs());
+    }
+
     Outcome run() {
         faults.start();
         work(20 + random.nextInt(150), scheduler.chance(0.03) ? 70 : 4);
@@ -122,6 +136,7 @@ final class Schedule {
         readers.readPeriods();
         List<Truth> truths = new ArchiveAudit(inspector, archive, writers).run(endMs);
         new LedgerAudit(inspector, readers, truths).run(miscounting);
+        new StoryAudit(inspector).run(truths, endMs);
         SealAudit audit = new SealAudit(inspector, truths);
         long adjustments = 0;
         for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {

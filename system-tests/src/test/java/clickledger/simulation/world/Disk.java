@@ -38,6 +38,13 @@ public final class Disk {
         return file.equals(refs.get(file.name()));
     }
 
+    /** The checkpoint and its files, on a disk of their own. */
+    public Disk backUp() {
+        Disk copy = new Disk(scheduler);
+        copy.install(this);
+        return copy;
+    }
+
     void save(Checkpoint next) {
         checkpointed.clear();
         for (FileRef file : CheckpointPart.expand(files, next.files()).toList()) {

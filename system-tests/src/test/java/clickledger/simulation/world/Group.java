@@ -1,6 +1,7 @@
 package clickledger.simulation.world;
 
 import clickledger.core.io.Wire;
+import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,6 +76,16 @@ public final class Group {
     public boolean passLeadTo(Member member) {
         elect(member);
         return term != null && term.equals(member.term());
+    }
+
+    /** Before anything has run: the log begins behind a restored checkpoint, as entry 1. */
+    void seed(Disk backup, byte[] state) {
+        log.add(null);
+        for (Member member : members) {
+            member.disk().install(backup);
+            member.disk().save(new Checkpoint(1, state, backup.checkpoint().files()));
+            member.store(1);
+        }
     }
 
     byte[] entry(int index) {

@@ -51,6 +51,13 @@ public final class World {
         nodes.forEach(Node::start);
     }
 
+    /** Before anything has run: starts a shard from a backup's files, and a state that may differ from the backup's. */
+    public void restore(ShardId shard, Disk backup, byte[] state) {
+        nodes.forEach(Node::crash);
+        group(shard).seed(backup, state);
+        nodes.forEach(Node::start);
+    }
+
     public void serveNodeRequests(NodeService with) {
         service = with;
     }
