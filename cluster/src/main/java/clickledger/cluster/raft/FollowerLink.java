@@ -44,7 +44,6 @@ final class FollowerLink extends LogAppenderBase {
     private volatile boolean running;
     private volatile boolean resting;
     private volatile long resumeIndex;
-    private volatile long appendedMs;
     private volatile long answeredMs = RaftTiming.elapsedMs();
     private volatile long unfitMs = answeredMs;
     private volatile boolean fit;
@@ -124,12 +123,9 @@ final class FollowerLink extends LogAppenderBase {
         return getFollower().getMatchIndex();
     }
 
-    /** Null if an append has just done a heartbeat's job, or if the term is over. */
+    /** Null if the term is over. */
     @Nullable
-    RaftCall heartbeatIfDue() {
-        if (RaftTiming.elapsedMs() - appendedMs < RaftTiming.HEARTBEAT_MS / 2 && !resting) {
-            return null;
-        }
+    RaftCall heartbeat() {
         try {
             return call(RaftCall.Kind.HEARTBEAT, getPrevious(matchIndex() + 1), List.of());
         } catch (RuntimeException _) {
@@ -214,7 +210,6 @@ final class FollowerLink extends LogAppenderBase {
             resumeIndex = firstSendableIndex();
             return CompletableFuture.completedFuture(null);
         }
-        appendedMs = RaftTiming.elapsedMs();
         return rpc.send(peer.node(), call(RaftCall.Kind.APPEND, previous, entries))
                 .thenAccept(answer -> appendAnswered(firstIndex, answered(answer)));
     }

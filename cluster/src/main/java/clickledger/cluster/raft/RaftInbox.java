@@ -118,6 +118,13 @@ final class RaftInbox implements AutoCloseable {
                 && division.getInfo().isFollower()
                 && promises.keptTerm() == term
                 && firstConflict(request) < 0;
+        // If heartbeats are late, the append goes through Ratis, and so counts as one.
+        var direct = routine && leaderSilenceMs() < 3 * RaftTiming.HEARTBEAT_MS / 2
+                ? DirectAppend.attempt(division, request)
+                : null;
+        if (direct != null) {
+            return direct.thenApply(reply -> stored(call, request, reply));
+        }
         return routine ? store(call, request, -1) : slowly(() -> store(call, request, firstConflict(request)));
     }
 
@@ -135,21 +142,20 @@ final class RaftInbox implements AutoCloseable {
                         promises.afterTruncating();
                     }
                     promises.keepBallot();
-                    stored(call, request, reply);
-                    return CompletableFuture.completedFuture(reply.toByteArray());
+                    if (reply.getResult() == AppendResult.NOT_LEADER) {
+                        return CompletableFuture.completedFuture(reply.toByteArray());
+                    }
+                    leaderHeardMs = RaftTiming.elapsedMs();
+                    return CompletableFuture.completedFuture(stored(call, request, reply));
                 }));
     }
 
-    private void stored(RaftCall call, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
-        if (reply.getResult() == AppendResult.NOT_LEADER) {
-            return;
-        }
+    private byte[] stored(RaftCall call, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
         // Ratis tries only once to store a new term, and then goes on in it.
         if (promises.keptTerm() < request.getLeaderTerm()) {
             owner.failed(new IOException("term " + request.getLeaderTerm() + " could not be stored"));
             throw unavailable("cannot store its term");
         }
-        leaderHeardMs = RaftTiming.elapsedMs();
         leaderCommitIndex = call.commitIndex();
         if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() > 0) {
             // Ratis acknowledges at once an entry that it has already queued, synced or not.
@@ -163,6 +169,7 @@ final class RaftInbox implements AutoCloseable {
             owner.needsCheckpoint(call.resumeIndex() - 1);
         }
         owner.committed();
+        return reply.toByteArray();
     }
 
     /** Without this, a new incarnation would answer for the old one at the same node. */

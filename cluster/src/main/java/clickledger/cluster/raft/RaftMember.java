@@ -74,7 +74,7 @@ public final class RaftMember implements AutoCloseable {
         self = origin.self();
         folder = origin.folder();
         promises = new Promises(folder, origin.mark());
-        hooks = new RatisHooks(owner, promises, folder, origin.base());
+        hooks = new RatisHooks(owner, promises, folder, origin.base(), this::isLatestCommitOfGroupLeader);
         rpc = new TransportRpc(network, shard, owner, promises);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.toString()))
@@ -265,6 +265,11 @@ public final class RaftMember implements AutoCloseable {
 
     private static List<PeerId> peerIds(Collection<RaftPeer> peers) {
         return peers.stream().map(peer -> PeerId.parse(peer.getId().toString())).toList();
+    }
+
+    /** A leader's links tell its replica of each commit. A lone member has only Ratis's thread for that. */
+    private boolean isLatestCommitOfGroupLeader(long index) {
+        return !rpc.links.isEmpty() && index == commitIndex();
     }
 
     private RaftLog log() {

@@ -87,7 +87,7 @@ public final class RaftNetwork implements AutoCloseable {
         Map<Integer, List<Beat>> byNode = new HashMap<>();
         for (RaftMember member : members.values()) {
             for (FollowerLink link : member.rpc.links) {
-                RaftCall call = link.heartbeatIfDue();
+                RaftCall call = link.heartbeat();
                 if (call != null) {
                     byNode.computeIfAbsent(link.peer.node(), _ -> new ArrayList<>())
                             .add(new Beat(link, call));

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * own pace, so the log takes entries while a replica opens, and no queue of entries builds up in memory.
  */
 final class RatisHooks extends BaseStateMachine {
+    private static final long DOZE_NANOS = 50_000_000;
+
+    private final LongPredicate mayDoze;
     private final RaftOwner owner;
     private final Promises promises;
     private final LogFolder folder;
@@ -34,7 +39,8 @@ final class RatisHooks extends BaseStateMachine {
     private long proposalTerm;
     private boolean proposalAppended;
 
-    RatisHooks(RaftOwner owner, Promises promises, LogFolder folder, @Nullable LogBase base) {
+    RatisHooks(RaftOwner owner, Promises promises, LogFolder folder, @Nullable LogBase base, LongPredicate mayDoze) {
+        this.mayDoze = mayDoze;
         this.owner = owner;
         this.promises = promises;
         this.folder = folder;
@@ -89,9 +95,13 @@ final class RatisHooks extends BaseStateMachine {
         }
     }
 
+    /** Ratis's thread has only bookkeeping to do, so it dozes and does that in batches, rather than wake for each entry. */
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         passed(transaction.getLogEntry().getIndex());
+        if (mayDoze.test(passedIndex)) {
+            LockSupport.parkNanos(DOZE_NANOS);
+        }
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
