@@ -90,7 +90,7 @@ export class Chart {
       width: 600,
       height,
       ms: 1,
-      padding: [20, 4, 0, 0],
+      padding: [20, 16, 0, 0],
       legend: { show: false },
       cursor: { y: false, points: { show: false }, drag: { x: false, y: false }, sync: { key: "dashboard" } },
       tzDate: (ms) => uPlot.tzDate(new Date(ms), session().billing.zone),
@@ -110,7 +110,7 @@ export class Chart {
         {
           ...axis,
           size: 48,
-          space: 36,
+          space: 28,
           ...(bars === CLICKS && { incrs: WHOLE_STEPS }),
           grid: { stroke: () => colour("line"), width: 1 },
           values: (_plot, values) => values.map(SHORT.format),

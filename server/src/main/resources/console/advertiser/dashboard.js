@@ -31,13 +31,15 @@ export function dashboardPage(visit) {
   const summary = h("div", { class: "stack" });
   const details = h("div");
   const chart = new Chart(step, (slot) => closerAddress(visit, slot, step), visit.signal);
-  const body = h("div", { class: "stack" }, summary, card(`By ${step}`, chart.element), details);
+  const chartCard = card(`By ${step}`, chart.element);
+  const body = h("div", { class: "stack" }, summary, chartCard, details);
 
   /** @param {Figures} figures */
   function render(figures) {
     const slots = slotsOf(figures.range, figures.counts);
     const steps = stepsCard(visit, slots, step);
     fill(summary, freshness(visit, figures), totalTiles(figures));
+    chartCard.hidden = slots.length === 1;
     chart.show(slots, Date.parse(figures.counts.watermark));
     fill(details, figures.top ? sideBySide(topAdsCard(visit, figures.top, figures.range), steps) : steps);
     return body;
@@ -49,7 +51,8 @@ export function dashboardPage(visit) {
       trail: ad ? [link(changed(visit, { ad: null }), `All ads of advertiser ${advertiser}`)] : undefined,
       actions: [
         showsInvoices && h("a", { class: "button", href: href(path`/advertisers/${advertiser}/invoices`) }, "Invoices"),
-        action("Download CSV", () => downloadCounts(visit)),
+        !ad && action("Ads as CSV", () => downloadCsv(visit, "ads", path`/v1/advertisers/${advertiser}/ads`)),
+        action("Counts as CSV", () => downloadCsv(visit, `counts-by-${step}`, countsPath(visit))),
       ],
     }),
     controls(visit),
@@ -98,19 +101,19 @@ async function loadFigures(visit) {
   return { range, nowMs, counts, top };
 }
 
-/** @param {Visit} visit */
-async function downloadCounts(visit) {
+/**
+ * @param {Visit} visit
+ * @param {string} what begins the file's name
+ * @param {string} jsonPath
+ */
+async function downloadCsv(visit, what, jsonPath) {
   const {
     values: [advertiser],
     query,
   } = visit;
   const { fromMs, toMs, step } = rangeOf(query, await presentMs(visit));
-  const name = ["counts", advertiser, query.ad, formatDay(fromMs), `by-${step}`].filter(Boolean).join("-");
-  await download(
-    `${countsPath(visit)}.csv`,
-    { from: iso(fromMs), to: iso(toMs), step, as_of: query.as_of },
-    `${name}.csv`,
-  );
+  const name = [what, advertiser, query.ad, formatDay(fromMs)].filter(Boolean).join("-");
+  await download(`${jsonPath}.csv`, { from: iso(fromMs), to: iso(toMs), step, as_of: query.as_of }, `${name}.csv`);
 }
 
 /**

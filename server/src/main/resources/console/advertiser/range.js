@@ -19,6 +19,8 @@ const STEPS = [
   ["hour", HOUR_MS],
   ["day", DAY_MS],
 ];
+/** Clicks are still on time for this long after their minute. */
+const ON_TIME_MS = MINUTE_MS;
 const MAX_SLOTS = 3_000;
 const COMFORTABLE_SLOTS = 400;
 /** A preset reaches a little past the present, which leaves room to show that the rest is unknown. */
@@ -84,7 +86,13 @@ export function slotsOf({ fromMs, toMs, step }, counts) {
         const window = windows.get(startMs);
         const endMs = sorted[index + 1] ?? toMs;
         const totals = window ?? (startMs < watermarkMs ? { clicks: 0, voided: 0, cost_micros: 0n } : null);
-        return { startMs, endMs, totals, revised: window?.revised ?? false, complete: endMs <= watermarkMs };
+        return {
+          startMs,
+          endMs,
+          totals,
+          revised: window?.revised ?? false,
+          complete: endMs + ON_TIME_MS <= watermarkMs,
+        };
       },
     );
 }

@@ -24,7 +24,7 @@ export function revisionPage({ values: [advertiser, entryId], signal }) {
 
   /** @param {Api.Revision} revision */
   function render(revision) {
-    const withVerdicts = revision.causes.some((cause) => cause.verdict);
+    const withVerdicts = revision.entry.reason === "fraud" || revision.entry.reason === "reinstated";
     const columns = causes.columns.filter((column) => withVerdicts || column.title !== "Verdict");
     return [
       revision.evidence && notice("warn", "The recount corrected this minute: ", given(revision.evidence)),

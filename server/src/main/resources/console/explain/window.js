@@ -2,11 +2,12 @@
 import { path } from "../lib/address.js";
 import { getAll } from "../lib/api.js";
 import { count, inCurrency, money, signedCount } from "../lib/numbers.js";
-import { MINUTE_MS, formatMinute, formatSecond, iso } from "../lib/time.js";
-import { adLink, advertiserLink, invoiceLink, revisionLink } from "../ui/links.js";
+import { MINUTE_MS, formatInstant, formatMinute, formatSecond, iso } from "../lib/time.js";
+import { field, form } from "../ui/forms.js";
+import { adLink, advertiserLink, clickLink, invoiceLink, revisionLink } from "../ui/links.js";
 import { loaded } from "../ui/loading.js";
-import { card, empty, heading, note, tiles } from "../ui/parts.js";
-import { numberColumn, table } from "../ui/table.js";
+import { badge, card, empty, given, heading, note, tiles } from "../ui/parts.js";
+import { numberColumn, pagedTable, table } from "../ui/table.js";
 import { reasonBadge } from "./words.js";
 
 const REFRESH_MS = 5_000;
@@ -16,7 +17,8 @@ const REFRESH_MS = 5_000;
  * @param {Visit} visit
  */
 export function windowPage({ values: [advertiser, ad, start], signal }) {
-  const query = { ad_id: ad, from: start, to: iso(Date.parse(start) + MINUTE_MS) };
+  const minute = { from: start, to: iso(Date.parse(start) + MINUTE_MS) };
+  const query = { ad_id: ad, ...minute };
 
   /** @param {{watermark: string, entries: Api.Entry[]}} ledger */
   function render({ watermark, entries }) {
@@ -54,7 +56,38 @@ export function windowPage({ values: [advertiser, ad, start], signal }) {
       render,
       () => REFRESH_MS,
     ),
+    rawClicksCard(path`/v1/advertisers/${advertiser}/ads/${ad}/clicks`, minute, signal),
   ];
+}
+
+/**
+ * Read only when asked for, since it searches every click shard.
+ * @param {string} clicksPath
+ * @param {Query} minute
+ * @param {AbortSignal} signal
+ */
+function rawClicksCard(clicksPath, minute, signal) {
+  /** @type {Column<Api.Attempt>[]} */
+  const columns = [
+    { title: "Click", cell: (click) => clickLink(click.click_id, click.event_time) },
+    { title: "Counted as", cell: (click) => badge(click.status) },
+    { title: "Clicked", cell: (click) => formatInstant(click.event_time) },
+    { title: "Received", cell: (click) => formatInstant(click.received_at) },
+    { title: "Source", kind: "text", cell: (click) => given(click.source) },
+    numberColumn(inCurrency("Cost"), (click) => money(click.cost_micros)),
+  ];
+  return card(
+    "Raw clicks",
+    form("List the clicks", field("Only this source", "source", { maxlength: 128 }), ({ source }) =>
+      pagedTable(signal, {
+        path: clicksPath,
+        query: { ...minute, source },
+        field: "clicks",
+        columns,
+        whenEmpty: "No such click.",
+      }),
+    ),
+  );
 }
 
 /** @returns {Column<Api.Entry>[]} */

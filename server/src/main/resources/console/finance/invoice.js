@@ -1,7 +1,7 @@
 // @ts-check
 import { href, path } from "../lib/address.js";
 import { ApiError, download } from "../lib/api.js";
-import { count, inCurrency, minorToMicros, money } from "../lib/numbers.js";
+import { amountDue, count, inCurrency, money } from "../lib/numbers.js";
 import { advertiserLink, invoiceLink, periodLink } from "../ui/links.js";
 import { action } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
@@ -28,7 +28,7 @@ export function invoiceColumns(distinguishing) {
     numberColumn("Voided", (invoice) => count(invoice.voided)),
     numberColumn("Billed clicks", (invoice) => count(invoice.clicks)),
     numberColumn(inCurrency("Cost"), (invoice) => money(invoice.cost_micros)),
-    numberColumn(inCurrency("Due"), (invoice) => money(minorToMicros(invoice.amount_due))),
+    numberColumn(inCurrency("Due"), (invoice) => amountDue(invoice.amount_due)),
   ];
 }
 
@@ -80,7 +80,7 @@ export function invoicePage(visit) {
         [inCurrency("Cost"), money(invoice.cost_micros), ["Rounding ", money(invoice.rounding_micros, "+")]],
         [
           inCurrency("Amount due"),
-          money(minorToMicros(invoice.amount_due)),
+          amountDue(invoice.amount_due),
           invoice.amount_due < 0n ? "A credit" : "Cost plus rounding",
         ],
       ),
@@ -113,7 +113,7 @@ function lineColumns(visit) {
     {
       title: "Day of the clicks",
       cell: (line) => [
-        line.service_period,
+        `${line.service_period} `,
         line.service_period !== period && badge(line.cost_micros < 0n ? "credit" : "prior period", "warn"),
       ],
     },

@@ -44,13 +44,13 @@ export function stateBadge(state) {
 
 /**
  * What keeps a period from being sealed.
- * @param {{waiting_for: string[], cut: string}} period
+ * @param {Api.Period} period
  */
-export function blockers({ waiting_for: reasons, cut }) {
+export function blockers({ state, waiting_for: reasons, cut }) {
   return h(
     "ul",
     { class: "plain-list" },
-    (reasons.length > 0 ? reasons : [`its cut at ${formatMinute(cut)}`]).map((reason) => h("li", {}, reason)),
+    (state === "open" ? [`its cut at ${formatMinute(cut)}`] : reasons).map((reason) => h("li", {}, reason)),
   );
 }
 

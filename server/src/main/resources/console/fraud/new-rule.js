@@ -1,11 +1,12 @@
 // @ts-check
 import { go, href, path } from "../lib/address.js";
-import { send } from "../lib/api.js";
+import { ApiError, send } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, counted, inCurrency, money } from "../lib/numbers.js";
 import { session } from "../lib/session.js";
 import { action, confirmed, field, form, idField, timeField, typedTime } from "../ui/forms.js";
 import { periodLink } from "../ui/links.js";
+import { describe } from "../ui/loading.js";
 import { badge, card, heading, link, note, notice, tiles } from "../ui/parts.js";
 import { numberColumn, table } from "../ui/table.js";
 
@@ -17,15 +18,15 @@ export function newRulePage() {
     idField("Advertiser id", "advertiser_id"),
     idField("Ad id, with its advertiser", "ad_id"),
     field("Source", "source", { maxlength: 128 }),
-    field("Most clicks per source and ad in a minute", "max_clicks_per_minute", { type: "number", min: 1 }),
-    field("Reason, which the advertiser sees", "reason", { maxlength: 1024 }),
+    field("Limit: clicks per source, ad and minute", "max_clicks_per_minute", { type: "number", min: 1 }),
+    field("Reason, which the advertiser sees", "reason", { maxlength: 128 }),
   ];
   return [
     heading("New fraud rule", { trail: [link(href("/rules"), "Fraud rules")] }),
     card(
       "Which clicks to void",
       note(
-        "Give a range of event time, and at least a source, an advertiser or a limit. A click must meet all that you give.",
+        "Give a range of event time, and at least a source, an advertiser or a limit. A click must meet all that you give. Where a source passes the limit, all its clicks on that ad in that minute are voided.",
       ),
       h(
         "div",
@@ -55,14 +56,14 @@ async function preview(criteria) {
   const columns = [
     { title: "Period", cell: (row) => [periodLink(row.period), row.sealed && badge("sealed", "warn")] },
     numberColumn("Clicks", (row) => count(row.clicks)),
-    numberColumn(inCurrency("Credit"), (row) => money(row.cost_micros)),
+    numberColumn(inCurrency("Their cost"), (row) => money(row.cost_micros)),
   ];
   return [
     h("h2", {}, "Preview"),
     tiles(
-      ["Clicks to void", count(touched.clicks)],
+      ["Clicks to void", count(touched.clicks), "Including any that are void already"],
       ["Sealed periods touched", count(sealed)],
-      [inCurrency("Credit"), money(touched.cost_micros)],
+      [inCurrency("Their cost"), money(touched.cost_micros)],
     ),
     sealed > 0 &&
       notice(
@@ -86,6 +87,11 @@ async function apply(criteria, touched) {
   ];
   if (!(await confirmed("Apply the rule", consequence))) return;
   /** @type {Api.Rule} */
-  const rule = await send("POST", "/v1/rules", criteria);
+  const rule = await send("POST", "/v1/rules", criteria).catch((error) => {
+    if (!(error instanceof ApiError && error.isTemporary)) throw error;
+    throw new Error(
+      `${describe(error)} The rule may have been made all the same: look at the list before you apply it again.`,
+    );
+  });
   go(href(path`/rules/${rule.rule_id}`));
 }

@@ -26,7 +26,7 @@ const STATES = {
 export function rulesPage({ signal }) {
   /** @type {Column<Api.Rule>[]} */
   const columns = [
-    { title: "Rule", cell: (rule) => link(href(path`/rules/${rule.rule_id}`), `Rule ${rule.rule_id}`) },
+    { title: "Rule", cell: (rule) => link(href(path`/rules/${rule.rule_id}`), `No. ${rule.rule_id}`) },
     { title: "State", cell: stateBadge },
     {
       title: "Voids",
@@ -118,7 +118,7 @@ function criteriaWords({ source, advertiser_id: advertiser, ad_id: ad, max_click
     source && [" from the source ", given(source)],
     ad && ` on ad ${ad}`,
     advertiser && ` of advertiser ${advertiser}`,
-    limit != null && ` beyond ${count(limit)} per source and ad in a minute`,
+    limit != null && ` in minutes when one source has more than ${count(limit)} on one ad`,
   ];
 }
 

@@ -53,9 +53,14 @@ export function money(micros, plus = "") {
   );
 }
 
-/** @param {bigint} minorUnits */
-export function minorToMicros(minorUnits) {
-  return minorUnits * 10n ** BigInt(MICRO_DIGITS - session().billing.currency_digits);
+/**
+ * An amount due, which has no digits below the minor unit.
+ * @param {bigint} minorUnits
+ */
+export function amountDue(minorUnits) {
+  const amount = money(minorUnits * 10n ** BigInt(MICRO_DIGITS - session().billing.currency_digits));
+  amount.lastChild?.remove();
+  return amount;
 }
 
 /** @param {string} title */

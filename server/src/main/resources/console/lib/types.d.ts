@@ -227,7 +227,7 @@ declare namespace Api {
     reason?: string | null;
   }
   interface Rule extends Criteria {
-    rule_id: string;
+    rule_id: number;
     state: "applying" | "watching" | "done" | "failed" | "retracting" | "retracted";
     voided_clicks: number;
     voided_cost_micros: bigint;

@@ -114,7 +114,7 @@ function nodesCard(rates, status) {
     {
       title: "Node",
       cell: (node) => [
-        `Node ${node.id}`,
+        String(node.id),
         h("div", { class: "muted note" }, [node.url, node.zone].filter(Boolean).join(" · ")),
       ],
     },
@@ -187,7 +187,7 @@ function clickShardsCard(rates, status) {
     numberColumn(`${title}/s`, ({ shard }) => perSecond(rates.ofClickShard(shard, counter)));
   /** @type {Column<Api.ShardHealth<Api.ClickFigures>>[]} */
   const columns = [
-    { title: "Shard", cell: ({ shard, figures }) => [shard, figures?.refusing && badge("refusing", "bad")] },
+    { title: "Shard", cell: ({ shard, figures }) => [`${shard} `, figures?.refusing && badge("refusing", "bad")] },
     { title: "Nodes", cell: ({ shard }) => replicas(status, shard) },
     rate("Attempts", (figures) => figures.attempts),
     rate("Duplicates", (figures) => figures.duplicates),

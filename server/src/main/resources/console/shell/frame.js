@@ -27,7 +27,7 @@ export function sections() {
     may("finance", "fraud") && { name: "Periods", address: href("/periods") },
     may("finance", "fraud") && { name: "Advertisers", address: href("/advertisers") },
     may("finance", "fraud") && { name: "Clicks", address: href("/clicks") },
-    may("finance", "fraud") && { name: "Fraud rules", address: href("/rules") },
+    may("finance", "fraud") && { name: "Fraud", address: href("/rules") },
   ].filter((section) => section !== false);
 }
 

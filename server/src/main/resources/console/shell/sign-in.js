@@ -14,7 +14,6 @@ export function signInPage(onSignedIn, why) {
   const secret = field("Access token", "token", {
     type: "password",
     required: true,
-    autofocus: true,
     pattern: "\\s*[!-~]+\\s*",
     title: "The token as it was given to you",
   });

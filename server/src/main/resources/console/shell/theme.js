@@ -2,7 +2,7 @@
 import { h } from "../lib/dom.js";
 
 const KEY = "clickledger.theme";
-const THEMES = { system: "System theme", light: "Light", dark: "Dark" };
+const THEMES = { system: "Auto", light: "Light", dark: "Dark" };
 
 /** The style sheets follow by themselves. The event is for charts, which must be drawn again. */
 export function applyTheme() {

@@ -62,13 +62,22 @@ export function form(submitLabel, fields, submit) {
   const outcome = h("div", { class: "outcome stack" });
   const button = h("button", { class: "primary" }, submitLabel);
   const element = h("form", {}, fields, button);
+  let isEdited = false;
   element.addEventListener("submit", (event) => {
     event.preventDefault();
+    if (button.ariaDisabled) return;
     const values = Object.fromEntries([...new FormData(element)].map(([name, value]) => [name, String(value)]));
-    run(button, outcome, () => submit(values));
+    isEdited = false;
+    run(button, outcome, async () => {
+      const content = await submit(values);
+      return isEdited ? null : content;
+    });
   });
-  // An outcome, such as a preview, holds only for the values that led to it.
-  element.addEventListener("input", () => fill(outcome));
+  // An outcome, such as a preview, holds only for the values that led to it, also if it is still on its way.
+  element.addEventListener("input", () => {
+    isEdited = true;
+    fill(outcome);
+  });
   return h("div", {}, element, outcome);
 }
 

@@ -38,7 +38,7 @@ export function table(columns, rows, whenEmpty = "None.") {
           h(
             "tr",
             {},
-            columns.map((column) => h("td", { class: column.kind }, column.cell(row))),
+            columns.map((column) => h("td", { class: column.kind, "data-title": column.title }, column.cell(row))),
           ),
         ),
       ),
@@ -89,13 +89,16 @@ export function pagedTable(signal, list) {
 }
 
 /**
+ * The next page that has rows, or the last. A search of the archive may give empty ones on its way.
  * @template Row
  * @param {AbortSignal} signal
  * @param {List<Row>} list
  * @param {string} [cursor]
+ * @returns {Promise<any>}
  */
-export function getPage(signal, list, cursor) {
-  return get(list.path, { ...list.query, limit: PAGE_ROWS, cursor }, signal);
+export async function getPage(signal, list, cursor) {
+  const page = await get(list.path, { ...list.query, limit: PAGE_ROWS, cursor }, signal);
+  return page[list.field].length === 0 && page.next_cursor ? getPage(signal, list, page.next_cursor) : page;
 }
 
 /**
