@@ -119,6 +119,12 @@ class SealAndAuditTest {
     @Test
     void leavesATraceOfEachCorrection() {
         assertThat(client.list("/v1/advertisers/77/ledger", "entries")
+                        .map(entry -> client.get("/v1/advertisers/77/ledger/"
+                                + entry.get("entry_id").asString())))
+                .anyMatch(miscounted -> !miscounted.get("complete").asBoolean())
+                .anyMatch(corrected -> corrected.hasNonNull("evidence")
+                        && corrected.get("causes").isEmpty());
+        assertThat(client.list("/v1/advertisers/77/ledger", "entries")
                         .filter(entry -> entry.get("reason").asString().equals("recount"))
                         .map(entry -> figures(entry, "ad_id", "revision", "clicks_delta", "clicks")))
                 .containsExactly(

@@ -22,6 +22,8 @@ final class Applier {
     /** How long a replay may keep the loop from other tasks. */
     private static final long SLICE_MS = 2;
 
+    private static final long CONGESTED_PAUSE_MS = 5;
+
     private final RaftMember member;
     private final ThreadLoop loop;
     private final Runnable onRoleChange;
@@ -112,6 +114,10 @@ final class Applier {
         while (appliedIndex < member.commitIndex()) {
             if (loop.elapsedMs() > sliceEndMs || loop.isStopped()) {
                 wake();
+                break;
+            }
+            if (replica().isCongested()) {
+                loop.schedule(CONGESTED_PAUSE_MS, this::wake);
                 break;
             }
             apply(appliedIndex + 1);

@@ -29,6 +29,11 @@ public interface Replica {
      */
     Object apply(long index, byte[] entry);
 
+    /** While true, the host applies no more entries, so that a long replay cannot outrun the work that it starts. */
+    default boolean isCongested() {
+        return false;
+    }
+
     /** Called with true once this replica leads and has applied every entry of earlier terms. */
     void leadershipChanged(boolean leading);
 

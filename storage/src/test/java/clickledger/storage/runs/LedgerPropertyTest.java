@@ -10,6 +10,7 @@ import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Page;
+import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.shard.LedgerLimits;
@@ -75,6 +76,7 @@ class LedgerPropertyTest {
         }
         assertThat(openPeriod).as("periods were closed").isGreaterThan(spec.firstPeriod() + 1);
         checkFeed();
+        checkLookUps();
         checkFollowerWritesTheSameFiles();
     }
 
@@ -160,6 +162,32 @@ class LedgerPropertyTest {
         checks.counts(adId, List.of(CountReads.Step.values()).get(random.nextInt(3)), asOfMs);
         checks.topAds(asOfMs);
         checks.entries(adId, random.nextBoolean() ? null : openPeriod - random.nextInt(2));
+    }
+
+    /** Finds entries by their ids, and by the log positions that their publishes took. */
+    private void checkLookUps() {
+        for (int i = 0; i < 100; i++) {
+            LedgerEntry entry = model.entries.get(random.nextInt(model.entries.size()));
+            assertThat(shard.call(new EntryReads.ReadEntry(
+                            entry.advertiserId(), entry.adId(), entry.minute(), entry.revision())))
+                    .isEqualTo(entry);
+            List<Publish.SourceRange> ranges =
+                    shard.call(new EntryReads.ReadPublish(entry.publish())).sources();
+            for (int source = 0; source < ranges.size(); source++) {
+                Publish.SourceRange range = ranges.get(source);
+                if (range.fromPosition() < range.endPosition()) {
+                    long position = random.nextBoolean() ? range.fromPosition() : range.endPosition() - 1;
+                    assertThat(shard.call(new EntryReads.ReadEntriesAt(
+                                            entry.advertiserId(), entry.adId(), entry.minute(), source, position))
+                                    .entries())
+                            .contains(entry)
+                            .allMatch(found -> found.publish() == entry.publish());
+                }
+            }
+        }
+        assertThat(shard.call(new EntryReads.ReadEntriesAt(17, 4211, 1, 0, Long.MAX_VALUE))
+                        .published())
+                .isFalse();
     }
 
     private long pick(long[] ids) {

@@ -123,6 +123,19 @@ class LedgerReplicaTest {
     }
 
     @Test
+    void aReplayThatOutrunsItsPublishesAsksForAPause() {
+        for (int i = 1; i <= 20; i++) {
+            send(NOON_MS + i, CLICK);
+            assertThat(shard.replica().isCongested()).isFalse();
+        }
+        TestShard follower = shard(1, true, LedgerLimits.TINY);
+        shard.log.forEach(follower::append);
+        assertThat(follower.replica().isCongested()).isTrue();
+        follower.loop().run(0);
+        assertThat(follower.replica().isCongested()).isFalse();
+    }
+
+    @Test
     void aPublishNamesWhatItWasSummedFrom() {
         send(NOON_MS + 10);
         send(NOON_MS + 20, CLICK);

@@ -10,6 +10,7 @@ import clickledger.core.ledger.InvoiceReads.InvoiceWithLines;
 import clickledger.core.ledger.InvoiceReads.Invoices;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.InvoiceReads.Lines;
+import clickledger.core.ledger.InvoiceReads.PriorChangeList;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Publish;
@@ -30,6 +31,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Compares what sealing, invoices and export say about periods, taken in order, with the model. */
 final class PeriodChecks {
@@ -82,6 +84,7 @@ final class PeriodChecks {
             if (!lines.isEmpty()) {
                 allLines.addAll(lines);
                 invoices.add(nextInvoice(period, advertiserId));
+                priorChanges(period, advertiserId);
                 assertThat(Pages.all(
                                 3,
                                 page -> shard.call(
@@ -114,6 +117,23 @@ final class PeriodChecks {
                         total(billed(period, entry -> servicePeriod(entry) < period)),
                         total(recounts),
                         invoices.size()));
+    }
+
+    private void priorChanges(int period, long advertiserId) {
+        Map<List<Object>, Amounts> expected = new HashMap<>();
+        billed(period, entry -> entry.advertiserId() == advertiserId && servicePeriod(entry) < period)
+                .forEach(entry -> expected.merge(
+                        List.of(servicePeriod(entry), entry.adId(), entry.reason()), entry.delta(), Amounts::plus));
+        assertThat(Pages.all(
+                                3,
+                                page -> shard.call(new InvoiceReads.ReadPriorChanges(period, advertiserId, page)),
+                                PriorChangeList::changes,
+                                PriorChangeList::nextCursor)
+                        .stream()
+                        .collect(Collectors.toMap(
+                                change -> List.<Object>of(change.servicePeriod(), change.adId(), change.reason()),
+                                InvoiceReads.PriorChange::delta)))
+                .isEqualTo(expected);
     }
 
     private List<Line> lines(int period, long advertiserId) {

@@ -115,6 +115,11 @@ final class Books {
         return Stream.concat(runs, statements.filesThrough(period)).toList();
     }
 
+    /** Whether applying must pause. A leader holds batches back well before this, so only a replay gets here. */
+    boolean isCongested() {
+        return Math.max(publishing.unfinished(), saving.unfinished()) >= 2 * MAX_UNFINISHED_STEPS;
+    }
+
     Shelf shelf() {
         return shelf;
     }

@@ -120,6 +120,11 @@ public final class LedgerReplica implements Replica {
     }
 
     @Override
+    public boolean isCongested() {
+        return books.isCongested();
+    }
+
+    @Override
     public void leadershipChanged(boolean leading) {
         stopLeading();
         if (leading) {
