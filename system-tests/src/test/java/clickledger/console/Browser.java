@@ -177,7 +177,14 @@ final class Browser implements AutoCloseable {
                 .map(folder -> new File(folder, program))
                 .filter(File::canExecute)
                 .findFirst()
-                .orElseGet(() -> abort("The console's tests need " + program
-                        + " on the PATH. On Debian: apt-get install chromium chromium-driver"));
+                .orElseGet(() -> skipForLackOf(program));
+    }
+
+    /** Maven counts skipped tests without showing why, so the reason is printed too. */
+    private static File skipForLackOf(String program) {
+        String reason = "Skipping the console's tests, which need " + program
+                + " on the PATH. On Debian: apt-get install chromium chromium-driver";
+        System.err.println(reason);
+        return abort(reason);
     }
 }
