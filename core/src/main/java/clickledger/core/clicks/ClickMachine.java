@@ -41,19 +41,20 @@ final class ClickMachine {
         }
     }
 
+    private final ClusterSpec spec;
     private final IdIndex ids;
     private final VerdictStore verdictStore;
     private final Consumer<List<DeltaBatch>> onBatch;
     private final Consumer<RawSegment> onSegment;
     private final int maxTicks;
-    private final HeavyHitters heavyHitters;
-    private final OpenBatch batch;
-    private final Tally tally;
-    private final Changes changes;
-    private final Verdicts verdicts;
     private final AttemptColumns rows = new AttemptColumns();
     private final ByteWriter statuses = new ByteWriter(64);
 
+    private HeavyHitters heavyHitters;
+    private OpenBatch batch;
+    private Tally tally;
+    private Changes changes;
+    private Verdicts verdicts;
     private long batches;
     private long position;
     private long batchStartPosition;
@@ -68,11 +69,17 @@ final class ClickMachine {
             VerdictStore verdictStore,
             Consumer<List<DeltaBatch>> onBatch,
             Consumer<RawSegment> onSegment) {
+        this.spec = spec;
         this.ids = ids;
         this.verdictStore = verdictStore;
         this.onBatch = onBatch;
         this.onSegment = onSegment;
         maxTicks = Math.min(MAX_TICKS_BETWEEN_CHECKPOINTS, spec.segmentRows());
+        continueFrom(state);
+    }
+
+    /** Takes a settled state. The id index and the verdict store must be at that state already. */
+    void continueFrom(State state) {
         heavyHitters = new HeavyHitters(state.heavyHitters());
         batch = new OpenBatch(
                 spec, heavyHitters, state.counters().salted(), state.counters().deltaRows());
@@ -84,7 +91,7 @@ final class ClickMachine {
         batchStartPosition = position;
     }
 
-    Writes.Outcome apply(Writes writes) {
+    Writes.Outcome apply(Writes writes, AttemptRows attempts) {
         if (changes.advanceTo(writes.stampMs())) {
             closeBatch();
             rollSegment();
@@ -94,7 +101,7 @@ final class ClickMachine {
         if (ids.openRows() == 0) {
             segmentOpenedMs = stampMs();
         }
-        byte[] attemptStatuses = applyAttempts(writes.attempts());
+        byte[] attemptStatuses = applyAttempts(attempts);
         List<byte[]> verdictStatuses = new ArrayList<>();
         for (Writes.VerdictGroup group : writes.verdicts()) {
             verdictStatuses.add(group.isStale(stampMs()) ? new byte[0] : applyVerdicts(group));
@@ -152,9 +159,9 @@ final class ClickMachine {
         return verdicts.story(clickId, stampMs());
     }
 
-    private byte[] applyAttempts(byte[] packed) {
+    private byte[] applyAttempts(AttemptRows attempts) {
         statuses.truncate(0);
-        for (AttemptRows cursor = new AttemptRows(packed); rows.fill(cursor); ) {
+        while (rows.fill(attempts)) {
             takePositions(rows.size());
             int first = statuses.size();
             ids.appendAttempts(rows, stampMs(), this::decide);

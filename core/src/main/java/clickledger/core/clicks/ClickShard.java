@@ -1,19 +1,14 @@
 package clickledger.core.clicks;
 
-import clickledger.core.archive.Archive;
 import clickledger.core.archive.ArchiveFormat;
-import clickledger.core.archive.Listing;
 import clickledger.core.archive.SoundCopies;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.IdIndex;
-import clickledger.core.ids.RawSegment;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.outbox.HoldBatches;
-import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -25,19 +20,26 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of a click shard. It wires the parts and routes entries and requests to them: {@link ClickMachine}
- * decides, {@link Leader} proposes, {@link Outbox} delivers, {@link Archive} archives and {@link Checkpointer} saves.
+ * One replica of a click shard. It routes entries to the {@link ClickState}, or past it by the {@link Shortcut}, and
+ * requests to the {@link Leader} and the readers.
  */
 public final class ClickShard implements Replica {
     /** About 300 million clicks of cold ads. */
     public static final long DEFAULT_MAX_OUTBOX_BYTES = 4L << 30;
 
+    /** About 120,000 attempts a second in one shard. Below that, a quick failover is worth more than the CPU. */
+    public static final long DEFAULT_SHORTCUT_BYTES_PER_SECOND = 5 << 20;
+
+    /** What a follower's {@link #apply} gives for an entry that it holds back. */
+    public record HeldBack() {}
+
     /**
      * Builds click replicas on the given storage.
      *
      * @param maxOutboxBytes how much may wait for ledger shards before the shard refuses writes
+     * @param shortcutBytesPerSecond how fast the log must grow for followers to take the {@link Shortcut}
      */
-    public record Builder(IdIndex.Factory ids, VerdictStore.Opener verdicts, ArchiveFormat archive, long maxOutboxBytes)
+    public record Builder(IdIndex.Factory ids, VerdictStore.Opener verdicts, ArchiveFormat archive, long maxOutboxBytes, long shortcutBytesPerSecond)
             implements Factory {
         @Override
         public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
@@ -55,63 +57,49 @@ public final class ClickShard implements Replica {
     }
 
     private final ReplicaContext context;
-    private final Archive archive;
-    private final IdIndex ids;
-    private final Outbox outbox;
-    private final ClickMachine machine;
-    private final Checkpointer checkpointer;
+    private final ClickState state;
+    private final Shortcut shortcut;
     private final Leader leader;
     private final Stories stories;
     private final Searches searches;
     private final Explainer explainer;
 
     public static Factory factory(IdIndex.Factory ids, VerdictStore.Opener verdicts, ArchiveFormat archive) {
-        return new Builder(ids, verdicts, archive, DEFAULT_MAX_OUTBOX_BYTES);
+        return new Builder(ids, verdicts, archive, DEFAULT_MAX_OUTBOX_BYTES, DEFAULT_SHORTCUT_BYTES_PER_SECOND);
     }
 
     private ClickShard(ReplicaContext context, Builder parts, SavedShard saved) {
         this.context = context;
-        archive = new Archive(context, parts.archive(), saved.archive(), new ArchiveOwner());
-        ids = parts.ids().open(context.spec(), context.files(), archive.rows(), saved.ids());
-        VerdictStore verdicts =
-                parts.verdicts().open(context, saved.verdicts(), saved.machine().stampMs());
-        outbox = new Outbox(context, saved.outbox());
-        machine = new ClickMachine(
-                context.spec(), saved.machine(), ids, verdicts, outbox::add, rolled -> archive.rolled(rolled.info()));
-        checkpointer = new Checkpointer(context, ids, verdicts, outbox, archive);
-        OldClicks oldClicks = new OldClicks(ids, context.loop());
-        leader = new Leader(context, machine, oldClicks, outbox, archive, parts.maxOutboxBytes());
-        stories = new Stories(context, machine, ids);
-        searches = new Searches(context, machine, ids);
-        explainer = new Explainer(context, machine, ids, stories);
+        state = new ClickState(context, parts, saved);
+        shortcut = new Shortcut(context, state, parts.shortcutBytesPerSecond());
+        OldClicks oldClicks = new OldClicks(state.ids, context.loop());
+        leader = new Leader(context, state.machine, oldClicks, state.outbox, state.archive, parts.maxOutboxBytes());
+        stories = new Stories(context, state.machine, state.ids);
+        searches = new Searches(context, state.machine, state.ids);
+        explainer = new Explainer(context, state.machine, state.ids, stories);
     }
 
     @Override
     public Object apply(long index, byte[] bytes) {
-        LogEntry entry = LogEntry.decode(bytes);
-        Writes writes = entry.writes();
-        Listing listing = entry.listing();
-        if (listing != null) {
-            archive.apply(listing);
-            return Done.DONE;
+        LogEntry entry = new LogEntry(bytes);
+        if (shortcut.hold(index, entry)) {
+            return new HeldBack();
         }
-        if (writes == null) {
-            checkpointer.capture(index, machine.settle());
-            return new SaveCheckpoint.Logged(index);
+        Object result = state.apply(index, entry);
+        if (state.checkpointer.capturedIndex() == index && !leader.isLeading()) {
+            shortcut.enterIfBusy(index);
         }
-        outbox.markDelivered(writes.delivered());
-        Writes.Outcome outcome = machine.apply(writes);
-        if (machine.checkpointIsDue()) {
-            checkpointer.capture(index, machine.settle());
-        }
-        return outcome;
+        return result;
     }
 
     @Override
     public void leadershipChanged(boolean leading) {
+        if (leading) {
+            shortcut.leave();
+        }
         leader.lead(leading);
-        outbox.lead(leading);
-        archive.leadershipChanged(leading);
+        state.outbox.lead(leading);
+        state.archive.leadershipChanged(leading);
     }
 
     @Override
@@ -124,18 +112,20 @@ public final class ClickShard implements Replica {
             case ChangeReads.ReadCauses read -> explainer.causes(read);
             case ChangeReads.ReadChanges read -> explainer.changes(read);
             case ReadClickStatus _ -> CompletableFuture.completedFuture(status());
-            case SaveCheckpoint _ -> context.propose(LogEntry.checkpoint().encode());
-            case HoldBatches hold -> outbox.hold(hold);
-            default -> Objects.requireNonNullElseGet(searches.handle(request), () -> archive.handle(request));
+            case SaveCheckpoint _ -> context.propose(LogEntry.checkpoint().bytes());
+            case ReadSaved read -> state.checkpointer.saved(read);
+            case HoldBatches hold -> state.outbox.hold(hold);
+            default -> Objects.requireNonNullElseGet(searches.handle(request), () -> state.archive.handle(request));
         };
     }
 
     @Override
     public void close() {
-        ids.close();
+        state.ids.close();
     }
 
     private ClickShardStatus status() {
+        ClickMachine machine = state.machine;
         return new ClickShardStatus(
                 leader.isLeading(),
                 machine.stampMs(),
@@ -144,29 +134,13 @@ public final class ClickShard implements Replica {
                         .map(ad -> new ClickShardStatus.HotAd(ad.advertiserId(), ad.adId(), ad.share()))
                         .toList(),
                 machine.batches(),
-                outbox.bytes(),
-                Math.max(0, machine.batches() - outbox.deliveredToAll()),
+                state.outbox.bytes(),
+                Math.max(0, machine.batches() - state.outbox.deliveredToAll()),
                 leader.queuedBytes(),
                 leader.refusedItems(),
-                checkpointer.lastTookMs(),
-                archive.unlistedSegments(),
-                leader.refusing());
-    }
-
-    private final class ArchiveOwner implements Archive.Owner {
-        @Override
-        public RawSegment segment(long number) {
-            return ids.segment(number);
-        }
-
-        @Override
-        public long rolledThroughMs() {
-            return machine.rolledThroughMs();
-        }
-
-        @Override
-        public CompletableFuture<?> propose(Listing listing) {
-            return context.propose(LogEntry.of(listing).encode());
-        }
+                state.checkpointer.lastTookMs(),
+                state.archive.unlistedSegments(),
+                leader.refusing(),
+                shortcut.adoptedCheckpoints());
     }
 }

@@ -2,35 +2,80 @@ package clickledger.core.clicks;
 
 import clickledger.core.archive.Listing;
 import clickledger.core.io.Wire;
-import org.jspecify.annotations.Nullable;
+import clickledger.core.model.AttemptRows;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 
-/** One entry of a click shard's log. It holds writes or a listing of archive files; with neither, it asks for a checkpoint. */
-record LogEntry(
-        int format, @Nullable Writes writes, @Nullable Listing listing) {
-    private static final int FORMAT = 1;
+/**
+ * One entry of a click shard's log: a format byte, a kind byte, the length of a record, that record as CBOR, and then
+ * any packed attempts. They lie outside the record so that no replica copies them.
+ */
+record LogEntry(byte[] bytes) {
+    private static final byte FORMAT = 1;
+    private static final int HEAD_BYTES = 2 + Integer.BYTES;
 
-    static LogEntry checkpoint() {
-        return new LogEntry(FORMAT, null, null);
+    /** What an entry does. The codes are stored. */
+    enum Kind {
+        WRITES('w'),
+        LISTING('l'),
+        /** Asks for a checkpoint, and has no record. */
+        CHECKPOINT('c');
+
+        private final byte code;
+
+        Kind(char code) {
+            this.code = (byte) code;
+        }
     }
 
-    static LogEntry of(Writes writes) {
-        return new LogEntry(FORMAT, writes, null);
+    static LogEntry of(Writes writes, List<byte[]> attempts) {
+        return of(Kind.WRITES, Wire.encode(writes), attempts);
     }
 
     static LogEntry of(Listing listing) {
-        return new LogEntry(FORMAT, null, listing);
+        return of(Kind.LISTING, Wire.encode(listing), List.of());
     }
 
-    byte[] encode() {
-        return Wire.encode(this);
+    static LogEntry checkpoint() {
+        return of(Kind.CHECKPOINT, new byte[0], List.of());
     }
 
-    static LogEntry decode(byte[] bytes) {
-        LogEntry entry = Wire.decode(bytes, LogEntry.class);
-        if (entry.format != FORMAT) {
-            throw new IllegalStateException(
-                    "a click log entry has format " + entry.format + ", which needs a newer release");
+    private static LogEntry of(Kind kind, byte[] encoded, List<byte[]> attempts) {
+        int attemptBytes = attempts.stream().mapToInt(rows -> rows.length).sum();
+        ByteBuffer entry = ByteBuffer.allocate(HEAD_BYTES + encoded.length + attemptBytes);
+        entry.put(FORMAT).put(kind.code).putInt(encoded.length).put(encoded);
+        attempts.forEach(entry::put);
+        return new LogEntry(entry.array());
+    }
+
+    Kind kind() {
+        for (Kind kind : Kind.values()) {
+            if (bytes[0] == FORMAT && bytes[1] == kind.code) {
+                return kind;
+            }
         }
-        return entry;
+        throw new IllegalStateException(
+                "a click log entry has format " + bytes[0] + " and kind " + bytes[1] + ", which need a newer release");
+    }
+
+    Writes writes() {
+        return decode(Writes.class);
+    }
+
+    AttemptRows attempts() {
+        return new AttemptRows(bytes, recordEnd(), bytes.length);
+    }
+
+    Listing listing() {
+        return decode(Listing.class);
+    }
+
+    private <T> T decode(Class<T> type) {
+        return Wire.decode(Arrays.copyOfRange(bytes, HEAD_BYTES, recordEnd()), type);
+    }
+
+    private int recordEnd() {
+        return HEAD_BYTES + ByteBuffer.wrap(bytes).getInt(2);
     }
 }

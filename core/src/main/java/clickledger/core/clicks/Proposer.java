@@ -5,7 +5,6 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,7 +109,7 @@ final class Proposer {
     }
 
     private void propose(List<Pending> taken, long clockMs) {
-        byte[] entry = LogEntry.of(join(taken, clockMs)).encode();
+        byte[] entry = join(taken, clockMs).bytes();
         inFlight = true;
         tickDue = false;
         linger.proposed(loop.elapsedMs());
@@ -126,17 +125,14 @@ final class Proposer {
         }));
     }
 
-    private Writes join(List<Pending> taken, long clockMs) {
-        ByteBuffer attempts = ByteBuffer.allocate(taken.stream()
-                .filter(Pending.Attempts.class::isInstance)
-                .mapToInt(Pending::bytes)
-                .sum());
+    private LogEntry join(List<Pending> taken, long clockMs) {
+        List<byte[]> attempts = new ArrayList<>();
         List<Writes.VerdictGroup> verdicts = new ArrayList<>();
         long stampMs = clockMs;
         boolean tick = tickDue;
         for (Pending pending : taken) {
             switch (pending) {
-                case Pending.Attempts some -> attempts.put(some.request().rows());
+                case Pending.Attempts some -> attempts.add(some.request().rows());
                 case Pending.Verdicts some -> verdicts.add(some.group());
                 case Pending.Advance advance -> {
                     stampMs = Math.max(stampMs, advance.nowMs());
@@ -144,7 +140,7 @@ final class Proposer {
                 }
             }
         }
-        return new Writes(stampMs, tick, attempts.array(), verdicts, tick ? outbox.acknowledged() : new long[0]);
+        return LogEntry.of(new Writes(stampMs, tick, verdicts, tick ? outbox.acknowledged() : new long[0]), attempts);
     }
 
     private void answer(List<Pending> taken, Writes.Outcome outcome) {

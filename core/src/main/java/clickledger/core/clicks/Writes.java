@@ -5,14 +5,13 @@ import clickledger.core.verdicts.Charge;
 import java.util.List;
 
 /**
- * The requests that a leader joined into one log entry. The attempts apply first, and then the verdicts.
+ * The requests that a leader joined into one log entry. The entry's attempts apply first, and then the verdicts.
  *
  * @param stampMs the leader's clock; the stamp is the later of this and the previous one
  * @param tick whether the entry closes a batch
- * @param attempts packed {@link clickledger.core.model.AttemptRows}
  * @param delivered each ledger shard's last committed batch, as far as the leader knows; empty without a tick
  */
-record Writes(long stampMs, boolean tick, byte[] attempts, List<VerdictGroup> verdicts, long[] delivered) {
+record Writes(long stampMs, boolean tick, List<VerdictGroup> verdicts, long[] delivered) {
 
     /**
      * One request's verdicts, with the old clicks that the leader looked up for them. Applying an entry never reads the

@@ -11,6 +11,7 @@ import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.model.Attempt;
@@ -54,6 +55,9 @@ final class LoneShard implements ReplicaContext, Shards {
 
     Checkpoint checkpoint;
 
+    /** While set, this replica follows that one: it gets its log by {@link #replicate}, and may copy its files. */
+    LoneShard leader;
+
     private final ClusterSpec spec;
     private final Replica.Factory factory;
     private final MemoryFileStore files = new MemoryFileStore();
@@ -76,7 +80,7 @@ final class LoneShard implements ReplicaContext, Shards {
     LoneShard(ClusterSpec spec, long maxOutboxBytes) {
         this.spec = spec;
         factory = new ClickShard.Builder(
-                SegmentedIdIndex.factory(64 << 20), RunVerdictStore::open, new ParquetArchive(), maxOutboxBytes);
+                SegmentedIdIndex.factory(64 << 20), RunVerdictStore::open, new ParquetArchive(), maxOutboxBytes, 1);
         start();
     }
 
@@ -99,7 +103,22 @@ final class LoneShard implements ReplicaContext, Shards {
         for (int index = checkpoint == null ? 0 : (int) checkpoint.index() + 1; index < log.size(); index++) {
             replica.apply(index, log.get(index));
         }
-        replica.leadershipChanged(true);
+        replica.leadershipChanged(leader == null);
+    }
+
+    LoneShard newFollower() {
+        LoneShard follower = new LoneShard(spec);
+        follower.leader = this;
+        follower.restart();
+        return follower;
+    }
+
+    /** Gives this follower the entries that it lacks. */
+    void replicate() {
+        for (int index = log.size(); index < leader.log.size(); index++) {
+            log.add(leader.log.get(index));
+            replica.apply(index, log.get(index));
+        }
     }
 
     void lead(boolean leading) {
@@ -192,6 +211,9 @@ final class LoneShard implements ReplicaContext, Shards {
     @Override
     @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
+        if (shard.equals(shard())) {
+            return leader.send(request);
+        }
         return CompletableFuture.supplyAsync(
                 () -> (R) ledgers.get(shard.index()).take((DeliverBatches) request), loop);
     }
@@ -208,7 +230,14 @@ final class LoneShard implements ReplicaContext, Shards {
 
     @Override
     public CompletableFuture<Done> fetch(int node, FileRef file) {
-        return noPeer();
+        return leader == null
+                ? noPeer()
+                : loop.background(() -> {
+                    FileStore.Sink sink = files.create(file.name());
+                    sink.write(leader.files.bytes(file.name()));
+                    assertThat(sink.finish()).isEqualTo(file);
+                    return Done.DONE;
+                });
     }
 
     private static <R> CompletableFuture<R> noPeer() {
