@@ -34,6 +34,9 @@ Nanoseconds a click, from bytes to packed rows, in requests of 100; the minimum 
 The early trial had 370 ns for Jackson, and 1,180 with `Instant.parse`. ITU on the parser's own buffer makes
 RFC 3339 almost free. It refuses `-00:00`, which RFC 3339 allows, so that is mended around it.
 
+Matching names is the largest part of Jackson's time. Asking for the expected name with `nextName` instead of the matcher changed
+nothing (a minimum of 408 ns either way).
+
 The [hand-written reader](experiments/plain-json/README.md) saves 0.2 to 0.3 µs a click. I had guessed at four times faster, and
 got two. It was in the product for a few minutes. It is a second JSON reader whose every difference from the first is a billing
 bug, and the whole path then took 9 µs, so it went out again. It is the first thing to take up if the rest gets near 3 µs.
