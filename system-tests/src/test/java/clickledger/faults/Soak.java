@@ -35,11 +35,11 @@ public final class Soak {
 
     private Soak() {}
 
-    /** Takes a seed, the minutes to run for, and attempts a second. */
+    /** Takes a seed, the minutes to run for, attempts a second, and any settings as {@code KEY=VALUE}. */
     public static void main(String[] arguments) throws Exception {
         long seed = Long.parseLong(arguments[0]);
         Duration length = Duration.ofMinutes(Long.parseLong(arguments[1]));
-        Trial.Result result = new Scenario("soak-" + seed, seed)
+        Scenario scenario = new Scenario("soak-" + seed, seed)
                 .nodes(5)
                 .onTheRealClock()
                 .grace(Duration.ofSeconds(20))
@@ -51,7 +51,12 @@ public final class Soak {
                 .set("log.keep", "8m")
                 .set("memory.heap", "1g")
                 .set("memory.ids", "256m")
-                .check(trial -> run(trial, length, arguments[2]));
+                .atFullSpeed();
+        for (int index = 3; index < arguments.length; index++) {
+            String[] setting = arguments[index].split("=", 2);
+            scenario.set(setting[0], setting[1]);
+        }
+        Trial.Result result = scenario.check(trial -> run(trial, length, arguments[2]));
         result.history().timeline().forEach(System.out::println);
         result.aftermath().extents().forEach(System.out::println);
     }

@@ -37,8 +37,13 @@ final class Product {
     private static Replica.Factory clicks(ReplicaContext context, ArchiveFormat archive) {
         long idBytes = ID_MEMORY_BYTES[context.node() % ID_MEMORY_BYTES.length];
         // In one cluster of three, followers take the shortcut at any load.
-        long shortcutBytesPerSecond = context.spec().hashKey() % 3 == 0 ? 0 : ClickShard.DEFAULT_SHORTCUT_BYTES_PER_SECOND;
+        long shortcutBytesPerSecond =
+                context.spec().hashKey() % 3 == 0 ? 0 : ClickShard.DEFAULT_SHORTCUT_BYTES_PER_SECOND;
         return new ClickShard.Builder(
-                SegmentedIdIndex.factory(idBytes), RunVerdictStore::open, archive, MAX_OUTBOX_BYTES, shortcutBytesPerSecond);
+                SegmentedIdIndex.factory(idBytes),
+                RunVerdictStore::open,
+                archive,
+                MAX_OUTBOX_BYTES,
+                shortcutBytesPerSecond);
     }
 }

@@ -71,8 +71,10 @@ final class Checkpointer {
     CompletableFuture<ReadSaved.Saved> saved(ReadSaved read) {
         Checkpoint latest = saved;
         return latest == null || latest.index() <= read.afterIndex()
-                ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.NOT_FOUND, "there is no later checkpoint yet"))
-                : CompletableFuture.completedFuture(new ReadSaved.Saved(context.node(), latest.index(), latest.state()));
+                ? CompletableFuture.failedFuture(
+                        new Refusal(Refusal.Code.NOT_FOUND, "there is no later checkpoint yet"))
+                : CompletableFuture.completedFuture(
+                        new ReadSaved.Saved(context.node(), latest.index(), latest.state()));
     }
 
     long lastTookMs() {

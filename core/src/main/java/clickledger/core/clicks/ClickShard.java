@@ -39,7 +39,12 @@ public final class ClickShard implements Replica {
      * @param maxOutboxBytes how much may wait for ledger shards before the shard refuses writes
      * @param shortcutBytesPerSecond how fast the log must grow for followers to take the {@link Shortcut}
      */
-    public record Builder(IdIndex.Factory ids, VerdictStore.Opener verdicts, ArchiveFormat archive, long maxOutboxBytes, long shortcutBytesPerSecond)
+    public record Builder(
+            IdIndex.Factory ids,
+            VerdictStore.Opener verdicts,
+            ArchiveFormat archive,
+            long maxOutboxBytes,
+            long shortcutBytesPerSecond)
             implements Factory {
         @Override
         public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {

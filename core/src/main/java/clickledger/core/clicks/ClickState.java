@@ -30,7 +30,8 @@ final class ClickState {
         this.context = context;
         archive = new Archive(context, parts.archive(), saved.archive(), new ArchiveOwner());
         ids = parts.ids().open(context.spec(), context.files(), archive.rows(), saved.ids());
-        verdicts = parts.verdicts().open(context, saved.verdicts(), saved.machine().stampMs());
+        verdicts =
+                parts.verdicts().open(context, saved.verdicts(), saved.machine().stampMs());
         outbox = new Outbox(context, saved.outbox());
         machine = new ClickMachine(
                 context.spec(), saved.machine(), ids, verdicts, outbox::add, rolled -> archive.rolled(rolled.info()));

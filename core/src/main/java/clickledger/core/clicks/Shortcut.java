@@ -151,12 +151,13 @@ final class Shortcut {
         }
         CompletableFuture<?>[] fetches =
                 files.stream().map(file -> context.fetch(saved.node(), file)).toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.allOf(fetches).whenComplete((_, failure) -> loop.execute(() -> {
-            during.copying = false;
-            if (failure == null && !during.ended) {
-                adopt(during, saved.index(), later);
-            }
-        }));
+        CompletableFuture.allOf(fetches)
+                .whenComplete((_, failure) -> loop.execute(() -> {
+                    during.copying = false;
+                    if (failure == null && !during.ended) {
+                        adopt(during, saved.index(), later);
+                    }
+                }));
     }
 
     private void adopt(Stretch during, long index, SavedShard later) {

@@ -94,7 +94,8 @@ public final class Outbox {
 
     /** The files of another replica's state that this outbox doesn't hold. */
     public List<FileRef> lacking(State other) {
-        Set<FileRef> held = lanes.stream().flatMap(lane -> lane.files().stream()).collect(Collectors.toSet());
+        Set<FileRef> held =
+                lanes.stream().flatMap(lane -> lane.files().stream()).collect(Collectors.toSet());
         return other.files().stream().filter(file -> !held.contains(file)).toList();
     }
 

@@ -127,7 +127,8 @@ final class FingerprintTable {
     void addRolled(Segment segment) {
         for (Part part : Arrays.stream(parts).distinct().toList()) {
             if (makeRoom(part, 1 + (segment.newIds() >> part.range.depth()))) {
-                segment.visitIds(part.range, new Filler(part.table, segment.info().number()));
+                segment.visitIds(
+                        part.range, new Filler(part.table, segment.info().number()));
             }
         }
     }

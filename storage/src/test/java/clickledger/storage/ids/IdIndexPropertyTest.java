@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.IdCheckpoint;
-import clickledger.core.io.FileRef;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;

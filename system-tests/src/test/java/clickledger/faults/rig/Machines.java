@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -51,11 +52,8 @@ public final class Machines implements AutoCloseable {
                 scenario.manualClock,
                 scenario.settings,
                 node -> network.proxy(node, LocalCluster.peerPort(port, node)));
-        // These processes live for seconds, in which the optimising compiler would only take cores from them.
-        jvmOptions = List.of(
-                "-XX:TieredStopAtLevel=1",
-                "-XX:ActiveProcessorCount=2",
-                "-D" + TestNode.PLANT_BUGS + "=" + scenario.plantsBugs);
+        jvmOptions = new ArrayList<>(scenario.jvmOptions);
+        jvmOptions.add("-D" + TestNode.PLANT_BUGS + "=" + scenario.plantsBugs);
         for (int node : scenario.diskMib == 0 ? new int[0] : all()) {
             Path mount = Files.createDirectories(node(node).directory().resolve("small"));
             smallDisks.put(node, new SmallDisk(mount, scenario.diskMib));

@@ -3,6 +3,7 @@ package clickledger.faults.rig;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The cluster that a trial starts with. Segments and logs are small, so that rolling, trimming and copying all happen. */
@@ -27,6 +28,9 @@ public final class Scenario {
     Duration grace = Duration.ofMinutes(6 * 60 + 15);
     int diskMib;
     boolean plantsBugs;
+
+    /** Most nodes live for seconds, in which the optimising compiler would only take cores from them. */
+    List<String> jvmOptions = List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
 
     public Scenario(String name, long seed) {
         this.name = name;
@@ -60,6 +64,12 @@ public final class Scenario {
 
     public Scenario onSmallDisks(int sizeMib) {
         diskMib = sizeMib;
+        return this;
+    }
+
+    /** With the JVM as in production. */
+    public Scenario atFullSpeed() {
+        jvmOptions = List.of("-XX:ActiveProcessorCount=4");
         return this;
     }
 
