@@ -9,6 +9,10 @@ import clickledger.cli.billing.CountsCommand;
 import clickledger.cli.billing.ExplainCommand;
 import clickledger.cli.billing.FeedCommand;
 import clickledger.cli.billing.InvoiceCommand;
+import clickledger.cli.files.ImportCommand;
+import clickledger.cli.fraud.ClicksCommand;
+import clickledger.cli.fraud.RulesCommand;
+import clickledger.cli.fraud.VoidCommand;
 import clickledger.cli.load.BenchCommand;
 import clickledger.cli.load.DemoCommand;
 import clickledger.cli.load.LoadCommand;
@@ -42,6 +46,10 @@ import picocli.CommandLine.ScopeType;
             InvoiceCommand.class,
             ExplainCommand.class,
             FeedCommand.class,
+            ClicksCommand.class,
+            ImportCommand.class,
+            VoidCommand.class,
+            RulesCommand.class,
             ExportCommand.class,
             VerifyCommand.class,
             BackupCommand.class,

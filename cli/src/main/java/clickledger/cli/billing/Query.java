@@ -6,9 +6,9 @@ import java.net.URLEncoder;
 import org.jspecify.annotations.Nullable;
 
 /** A path and query made of what the user typed. The node checks the values, and names one that is wrong. */
-record Query(String text) {
+public record Query(String text) {
     /** Fills each {@code %s} of the path. */
-    static Query of(String path, String... segments) {
+    public static Query of(String path, String... segments) {
         Object[] escaped = new Object[segments.length];
         for (int i = 0; i < segments.length; i++) {
             escaped[i] = escape(segments[i]);
@@ -16,7 +16,7 @@ record Query(String text) {
         return new Query(path.formatted(escaped));
     }
 
-    Query with(String name, @Nullable Object value) {
+    public Query with(String name, @Nullable Object value) {
         return value == null
                 ? this
                 : new Query(text + (text.contains("?") ? "&" : "?") + name + "=" + escape(value.toString()));

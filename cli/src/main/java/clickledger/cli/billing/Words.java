@@ -7,15 +7,15 @@ import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 
 /** Puts the API's answers into words for a terminal. */
-final class Words {
+public final class Words {
     private Words() {}
 
     /** Click ids, sources and reasons come from outside, and must not steer the terminal. */
-    static String text(JsonNode parent, String field) {
+    public static String text(JsonNode parent, String field) {
         return parent.path(field).asString("").replaceAll("[\\p{Cc}\\p{Cf}]", "?");
     }
 
-    static String money(JsonNode parent, String field) {
+    public static String money(JsonNode parent, String field) {
         return Money.format(Money.ofMicros(parent.required(field).bigIntegerValue()));
     }
 

@@ -56,9 +56,8 @@ final class Seals {
         Amounts total = sum(recounts, result -> sum(result.partitions(), PartitionSum::total));
         Amounts prior = sum(recounts, Result::priorPeriods);
         Amounts closed = sum(closes, ClosedPeriod::total);
-        if (!closed.equals(total) || !sum(closes, ClosedPeriod::priorPeriod).equals(prior)) {
-            throw new IllegalStateException("the invoices, of " + closed + ", differ from the recount, of " + total);
-        }
+        requireEqual("all lines", closed, total);
+        requireEqual("prior-period lines", sum(closes, ClosedPeriod::priorPeriod), prior);
         Amounts own = total.minus(prior);
         Amounts adjusted = sum(closes, ClosedPeriod::adjusted);
         Amounts fastPath = closed.minus(adjusted);
@@ -80,6 +79,12 @@ final class Seals {
                 closes.stream().mapToLong(ClosedPeriod::adjustments).sum(),
                 adjusted.clicks(),
                 adjusted.costMicros());
+    }
+
+    private static void requireEqual(String what, Amounts invoiced, Amounts recounted) {
+        if (!invoiced.equals(recounted)) {
+            throw new IllegalStateException(what + " are invoiced as " + invoiced + ", but recounted as " + recounted);
+        }
     }
 
     private static <T> Amounts sum(List<T> items, Function<T, Amounts> part) {

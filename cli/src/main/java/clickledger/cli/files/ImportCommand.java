@@ -1,0 +1,70 @@
+package clickledger.cli.files;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.Output;
+import clickledger.client.Click;
+import clickledger.client.ClickLedgerClient;
+import clickledger.client.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code clickledger import}. */
+@Command(name = "import", description = "Send the clicks of CSV or JSON files. Sending a file twice counts it once.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ImportCommand implements Callable<Integer> {
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "FILE",
+            description =
+                    "With click_id, advertiser_id, ad_id, event_time, cost_micros and perhaps source; - is standard input.")
+    private List<Path> files;
+
+    @Mixin
+    private FileOptions options;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        new Upload<>(new Clicks(), options, output).run(files, cluster);
+        return 0;
+    }
+
+    private static final class Clicks implements Upload.Kind<Click> {
+        @Override
+        public List<String> requiredColumns() {
+            return List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros");
+        }
+
+        @Override
+        public List<String> optionalColumns() {
+            return List.of("source");
+        }
+
+        @Override
+        public Click item(Row row, Path file) {
+            return new Click(
+                    row.text("click_id"),
+                    row.wholeNumber("advertiser_id"),
+                    row.wholeNumber("ad_id"),
+                    row.time("event_time"),
+                    row.wholeNumber("cost_micros"),
+                    row.optionalText("source"));
+        }
+
+        @Override
+        public CompletableFuture<Outcome> submit(ClickLedgerClient client, Click click) {
+            return client.submit(click);
+        }
+    }
+}

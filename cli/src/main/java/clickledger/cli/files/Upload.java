@@ -1,0 +1,162 @@
+package clickledger.cli.files;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.Output;
+import clickledger.client.ClickLedgerClient;
+import clickledger.client.Outcome;
+import clickledger.core.replica.Refusal;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the rows of files, shows progress, and reports each bad row by file and line, in the order of the lines. */
+final class Upload<T> {
+    /** What the rows are. */
+    interface Kind<T> {
+        List<String> requiredColumns();
+
+        List<String> optionalColumns();
+
+        T item(Row row, Path file);
+
+        CompletableFuture<Outcome> submit(ClickLedgerClient client, T item);
+    }
+
+    /** {@code bad} rows could not be read or were rejected; {@code unconfirmed} ones may or may not be stored. */
+    record Summary(long rows, long accepted, long duplicate, long pending, long bad, long unconfirmed) {}
+
+    private record Sent(Path file, long line, CompletableFuture<Outcome> outcome) {}
+
+    private static final int MAX_UNSETTLED = 50_000;
+    private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final CompletableFuture<Outcome> UNSENT =
+            CompletableFuture.completedFuture(new Outcome(Outcome.Status.ACCEPTED, null, null));
+
+    private final Kind<T> kind;
+    private final FileOptions options;
+    private final Times times;
+    private final Output output;
+    private final Deque<Sent> unsettled = new ArrayDeque<>();
+    private final Map<Outcome.Status, Long> counts = new EnumMap<>(Outcome.Status.class);
+    private long rows;
+    private long progressAtNs = System.nanoTime();
+
+    Upload(Kind<T> kind, FileOptions options, Output output) {
+        this.kind = kind;
+        this.options = options;
+        this.times = new Times(options.timeFormat, options.zone);
+        this.output = output;
+    }
+
+    /** Fails, after sending all that it can, unless every row is stored. */
+    void run(List<Path> files, ClusterOptions cluster) throws IOException {
+        try (ClickLedgerClient client =
+                options.isDryRun() ? null : cluster.client().open()) {
+            for (Path file : files) {
+                send(file, client);
+            }
+        } catch (CompletionException e) {
+            throw new IOException(Refusal.unwrap(e).getMessage(), e);
+        }
+        Summary summary = new Summary(
+                rows,
+                count(Outcome.Status.ACCEPTED),
+                count(Outcome.Status.DUPLICATE),
+                count(Outcome.Status.PENDING),
+                count(Outcome.Status.REJECTED),
+                count(Outcome.Status.RETRY));
+        if (!options.isDryRun()) {
+            output.report(summary, this::print);
+        }
+        if (summary.bad() + summary.unconfirmed() > 0) {
+            throw new IOException(summary.bad() + " of " + rows + " rows are bad and " + summary.unconfirmed()
+                    + " unconfirmed; it is safe to send the whole file again");
+        }
+    }
+
+    private void send(Path file, @Nullable ClickLedgerClient client) throws IOException {
+        try (BufferedReader text = options.open(file)) {
+            RowSource source = FileOptions.rows(text, kind.requiredColumns(), kind.optionalColumns());
+            source.read(new RowSource.Listener() {
+                @Override
+                public void row(long line, Map<String, String> values) {
+                    try {
+                        T item = kind.item(new Row(values, times, source.commaGroupsDigits()), file);
+                        add(new Sent(file, line, submit(client, item)));
+                    } catch (BadRow | IllegalArgumentException bad) {
+                        badRow(line, String.valueOf(bad.getMessage()));
+                    }
+                }
+
+                @Override
+                public void badRow(long line, String problem) {
+                    Outcome rejected = new Outcome(Outcome.Status.REJECTED, "invalid", problem);
+                    add(new Sent(file, line, CompletableFuture.completedFuture(rejected)));
+                }
+            });
+        } catch (IOException e) {
+            settle(0);
+            throw e instanceof FileSystemException ? e : new IOException(file + ": " + e.getMessage(), e);
+        }
+        settle(0);
+    }
+
+    private CompletableFuture<Outcome> submit(@Nullable ClickLedgerClient client, T item) {
+        if (client != null) {
+            return kind.submit(client, item);
+        }
+        output.printJson(item);
+        return UNSENT;
+    }
+
+    private void add(Sent sent) {
+        rows++;
+        unsettled.add(sent);
+        settle(MAX_UNSETTLED);
+    }
+
+    /** Takes the outcomes that have come, and waits for more until no more than so many are left. */
+    private void settle(int leave) {
+        while (unsettled.size() > leave
+                || (!unsettled.isEmpty() && unsettled.getFirst().outcome().isDone())) {
+            Sent sent = unsettled.removeFirst();
+            Outcome outcome = sent.outcome().join();
+            counts.merge(outcome.status(), 1L, Long::sum);
+            if (!outcome.confirmed()) {
+                String problem = outcome.detail() == null ? String.valueOf(outcome.code()) : outcome.detail();
+                output.progress("%s:%d: %s", sent.file(), sent.line(), problem.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
+            }
+            if (System.nanoTime() - progressAtNs > PROGRESS_INTERVAL_NS) {
+                progressAtNs = System.nanoTime();
+                output.progress(
+                        "%s: at line %,d; %,d rows bad", sent.file(), sent.line(), count(Outcome.Status.REJECTED));
+            }
+        }
+    }
+
+    private long count(Outcome.Status status) {
+        return counts.getOrDefault(status, 0L);
+    }
+
+    private void print(Summary summary) {
+        output.line(
+                "%,d rows: %,d accepted, %,d duplicate, %,d bad, %,d unconfirmed",
+                summary.rows(), summary.accepted(), summary.duplicate(), summary.bad(), summary.unconfirmed());
+        if (summary.pending() > 0) {
+            output.line(
+                    "%,d more are stored, but their click or void is not known; they wait for it for 24 h. A click older"
+                            + " than that needs its exact event_time.",
+                    summary.pending());
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package clickledger.cli.fraud;
+
+import clickledger.cli.api.Output;
+import clickledger.cli.billing.Words;
+import clickledger.client.ClickLedgerClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Shows a rule's progress until it has caught up. The cluster goes on whether anyone watches or not. */
+record RuleWatch(ClickLedgerClient client, Output output) {
+    private static final long POLL_MS = 500;
+    private static final List<String> BUSY = List.of("applying", "retracting");
+
+    void follow(JsonNode started) throws IOException, InterruptedException {
+        JsonNode rule = started;
+        for (String shown = ""; BUSY.contains(Words.text(rule, "state")); ) {
+            if (!describe(rule).equals(shown)) {
+                shown = describe(rule);
+                output.progress("%s", shown);
+            }
+            Thread.sleep(POLL_MS);
+            rule = client.get("/v1/rules/" + Words.text(rule, "rule_id"));
+        }
+        output.report(rule, settled -> output.line("%s", describe(settled)));
+        if (Words.text(rule, "state").equals("failed")) {
+            throw new IOException("rule " + Words.text(rule, "rule_id") + " failed: " + Words.text(rule, "problem"));
+        }
+    }
+
+    static String describe(JsonNode rule) {
+        return String.format(
+                Locale.ROOT,
+                "rule %s is %s: %,d clicks voided, cost %s (%s)",
+                Words.text(rule, "rule_id"),
+                Words.text(rule, "state"),
+                rule.get("voided_clicks").longValue(),
+                Words.money(rule, "voided_cost_micros"),
+                Stream.of(
+                                "source",
+                                "advertiser_id",
+                                "ad_id",
+                                "max_clicks_per_minute",
+                                "from",
+                                "to",
+                                "reason",
+                                "created_by",
+                                "problem")
+                        .filter(rule::hasNonNull)
+                        .map(field -> field + " " + Words.text(rule, field))
+                        .collect(Collectors.joining(", ")));
+    }
+}

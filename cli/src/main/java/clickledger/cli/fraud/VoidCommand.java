@@ -1,0 +1,134 @@
+package clickledger.cli.fraud;
+
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.Output;
+import clickledger.cli.billing.Words;
+import clickledger.cli.files.FileOptions;
+import clickledger.cli.files.VerdictFiles;
+import clickledger.client.ClickLedgerClient;
+import clickledger.core.rules.RuleRequests;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code clickledger void}. */
+@Command(name = "void", description = "Void the clicks that files list, or all that match a rule.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class VoidCommand implements Callable<Integer> {
+    @Parameters(
+            paramLabel = "FILE",
+            description = "CSV or JSON with click_id, and perhaps event_time, verdict_id, action and reason.")
+    private List<Path> files = List.of();
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "The reason of a rule, and of rows that give none.")
+    private @Nullable String reason;
+
+    @Option(
+            names = "--verdict-id",
+            paramLabel = "ID",
+            description = "For rows that give none (default: the file's name).")
+    private @Nullable String verdictId;
+
+    @Option(names = "--retract", description = "Withdraw the voids that these files gave.")
+    private boolean retract;
+
+    @ArgGroup(exclusive = false, heading = "%nBy rule, instead of files:%n")
+    private @Nullable Terms terms;
+
+    @Mixin
+    private FileOptions fileOptions;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    private static final class Terms {
+        @Option(names = "--from", required = true, paramLabel = "TIME", description = "Event times from this one on.")
+        private String from;
+
+        @Option(names = "--to", required = true, paramLabel = "TIME", description = "Event times before this one.")
+        private String to;
+
+        @Option(names = "--source", paramLabel = "NAME", description = "Only this source's clicks.")
+        private @Nullable String source;
+
+        @Option(names = "--advertiser", paramLabel = "ID", description = "Only this advertiser's clicks.")
+        private @Nullable String advertiser;
+
+        @Option(names = "--ad", paramLabel = "ID", description = "Only this ad of that advertiser.")
+        private @Nullable String ad;
+
+        @Option(
+                names = "--max-clicks-per-minute",
+                paramLabel = "N",
+                description = "Only where one source has more than N clicks on one ad in a minute; then all of them.")
+        private @Nullable String limit;
+
+        @Option(names = "--apply", description = "Create the rule. Without this, only show what it would void.")
+        private boolean apply;
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (files.isEmpty() == (terms == null)) {
+            throw new IllegalArgumentException("give either files, or a rule with --from and --to");
+        }
+        if (terms == null) {
+            new VerdictFiles(verdictId, reason, retract).send(files, fileOptions, cluster, output);
+        } else if (retract || verdictId != null) {
+            throw new IllegalArgumentException(
+                    "--retract and --verdict-id are for files; see clickledger rules retract");
+        } else {
+            byRule(terms);
+        }
+        return 0;
+    }
+
+    private void byRule(Terms rule) throws IOException, InterruptedException {
+        Map<String, @Nullable String> body = new HashMap<>();
+        body.put("from", rule.from);
+        body.put("to", rule.to);
+        body.put("source", rule.source);
+        body.put("advertiser_id", rule.advertiser);
+        body.put("ad_id", rule.ad);
+        body.put("max_clicks_per_minute", rule.limit);
+        body.put("reason", reason);
+        Duration timeout = Duration.ofMillis(RuleRequests.PREVIEW_TIMEOUT_MS).plusSeconds(10);
+        try (ClickLedgerClient client =
+                cluster.client().readTimeout(timeout).stallTimeout(timeout).open()) {
+            if (rule.apply && !fileOptions.isDryRun()) {
+                new RuleWatch(client, output).follow(client.post("/v1/rules", body));
+            } else {
+                output.report(client.post("/v1/rules/preview", body), this::printPreview);
+            }
+        }
+    }
+
+    private void printPreview(JsonNode preview) {
+        output.line(
+                "would void %,d clicks, cost %s",
+                preview.get("clicks").longValue(), Words.money(preview, "cost_micros"));
+        for (JsonNode period : preview.get("periods")) {
+            output.line(
+                    "  %s: %,d clicks, cost %s%s",
+                    Words.text(period, "period"),
+                    period.get("clicks").longValue(),
+                    Words.money(period, "cost_micros"),
+                    period.get("sealed").booleanValue() ? "; sealed, so credited on a later invoice" : "");
+        }
+        output.line("nothing was changed; add --apply to create the rule");
+    }
+}
