@@ -38,8 +38,14 @@ class FileReadingTest {
             strings = {
                 HEADER + "c1,17,9007199254740993,2027-01-05T12:00:03Z,1250000,Café",
                 HEADER + "\n,,,\n c1 , 17.0,9007199254740993,1799150403000,\"1,250,000\",Café,,\n\n" + HEADER,
-                "sep=;\r\nClicks, January\r\n\r\nSource;Click ID;Advertiser ID;adId;Event time;Cost (micros);Note\r\n"
-                        + "Café;c1;17;9007199254740993;2027-01-05 13:00:03+01:00;1.250.000,00;\"a;\r\nb\"\r\n",
+                """
+                sep=;\r
+                Clicks, January\r
+                \r
+                Source;Click ID;Advertiser ID;adId;Event time;Cost (micros);Note\r
+                Café;c1;17;9007199254740993;2027-01-05 13:00:03+01:00;1.250.000,00;"a;\r
+                b"\r
+                """,
                 "click_id\tadvertiser_id\tad_id\tevent_time\tcost_micros\tsource\r"
                         + "c1\t17\t9007199254740993\t2027/1/5 12:00:03.000 UTC\t1 250 000\tCafé\r",
                 "\n" + CLICK,

@@ -5,6 +5,7 @@ import clickledger.core.ids.StoredAttempt;
 import clickledger.core.ids.VerdictRow;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.Request;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,18 @@ public final class Search {
 
     public record VerdictRows(List<VerdictRow> verdicts, long nextPosition) {}
 
-    /** Sums clicks, void ones too: by burst, or else by minute alone. */
-    public record SumClicks(ClickFilter filter, boolean byBurst, long fromPosition, long endPosition)
+    /** The {@link Burst#bucket} of each click. */
+    public record SelectBuckets(ClickFilter filter, long fromPosition, long endPosition) implements Request<Buckets> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    public record Buckets(int[] buckets, long nextPosition) {}
+
+    /** Sums clicks, void ones too: by burst those in the sorted {@code buckets}, or without buckets all by minute. */
+    public record SumClicks(ClickFilter filter, int @Nullable [] buckets, long fromPosition, long endPosition)
             implements Request<ClickSums> {
         @Override
         public Lane lane() {
@@ -64,6 +75,7 @@ public final class Search {
      */
     public record Burst(@Nullable String source, long advertiserId, long adId, int minute) {
         public static final long MINUTE_MS = 60_000;
+        public static final int BUCKETS = 1 << 24;
 
         private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
@@ -75,9 +87,10 @@ public final class Search {
             return new Burst(null, 0, 0, minuteOf(click));
         }
 
-        /** The same on every node. Different bursts rarely share one. */
-        public long fingerprint() {
-            return ((Objects.hashCode(source) * SPREAD + advertiserId) * SPREAD + adId) * SPREAD + minute;
+        /** A hash below {@link #BUCKETS}, the same on every node. */
+        public int bucket() {
+            long hash = ((Objects.hashCode(source) * SPREAD + advertiserId) * SPREAD + adId) * SPREAD + minute;
+            return (int) Math.unsignedMultiplyHigh(HashCommon.murmurHash3(hash), BUCKETS);
         }
 
         public long startMs() {
@@ -92,10 +105,10 @@ public final class Search {
     /**
      * The clicks that a filter matches.
      *
-     * @param fingerprints if given, only clicks whose {@link Burst#fingerprint} is among these, which are sorted
+     * @param buckets if given, only clicks whose {@link Burst#bucket} is among these, which are sorted
      */
     public record SelectClicks(
-            ClickFilter filter, long @Nullable [] fingerprints, long fromPosition, long endPosition, int limit)
+            ClickFilter filter, int @Nullable [] buckets, long fromPosition, long endPosition, int limit)
             implements Request<Attempts> {
         @Override
         public Lane lane() {

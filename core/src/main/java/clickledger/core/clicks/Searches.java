@@ -38,6 +38,7 @@ record Searches(ReplicaContext context, ClickMachine machine, IdIndex ids) {
                 context.readBarrier().thenApply(_ -> new Search.End(ids.nextPosition(), machine.stampMs()));
             case Search.SelectAttempts select -> run(select.filter(), rows -> attempts(rows, select));
             case Search.SelectClicks select -> run(select.filter(), rows -> clicks(rows, select));
+            case Search.SelectBuckets select -> run(select.filter(), rows -> buckets(rows, select));
             case Search.SumClicks sum -> run(sum.filter(), rows -> sums(rows, sum));
             case Search.SelectVerdicts select -> run(null, rows -> verdicts(rows, select));
             default -> null;
@@ -70,7 +71,7 @@ record Searches(ReplicaContext context, ClickMachine machine, IdIndex ids) {
     }
 
     private static Attempts clicks(RowSearch rows, Search.SelectClicks select) {
-        long[] wanted = select.fingerprints();
+        int[] wanted = select.buckets();
         Found<StoredAttempt> found = rows.attempts(
                 select.filter(),
                 select.fromPosition(),
@@ -81,23 +82,36 @@ record Searches(ReplicaContext context, ClickMachine machine, IdIndex ids) {
             if (clicks.size() == select.limit()) {
                 return new Attempts(clicks, row.position());
             }
-            if (row.decision() == Decision.CLICK
-                    && (wanted == null
-                            || Arrays.binarySearch(
-                                            wanted, Burst.of(row.attempt()).fingerprint())
-                                    >= 0)) {
+            if (isClickIn(wanted, row)) {
                 clicks.add(row);
             }
         }
         return new Attempts(clicks, found.nextPosition());
     }
 
+    private static Search.Buckets buckets(RowSearch rows, Search.SelectBuckets select) {
+        Found<StoredAttempt> found =
+                rows.attempts(select.filter(), select.fromPosition(), select.endPosition(), ROWS_A_STEP);
+        return new Search.Buckets(
+                found.rows().stream()
+                        .filter(row -> isClickIn(null, row))
+                        .mapToInt(row -> Burst.of(row.attempt()).bucket())
+                        .toArray(),
+                found.nextPosition());
+    }
+
+    private static boolean isClickIn(int @Nullable [] buckets, StoredAttempt row) {
+        return row.decision() == Decision.CLICK
+                && (buckets == null
+                        || Arrays.binarySearch(buckets, Burst.of(row.attempt()).bucket()) >= 0);
+    }
+
     private static ClickSums sums(RowSearch rows, Search.SumClicks sum) {
         Found<StoredAttempt> found = rows.attempts(sum.filter(), sum.fromPosition(), sum.endPosition(), ROWS_A_STEP);
         Map<Burst, ClickSum> sums = new LinkedHashMap<>();
         for (StoredAttempt row : found.rows()) {
-            if (row.decision() == Decision.CLICK) {
-                Burst burst = sum.byBurst() ? Burst.of(row.attempt()) : Burst.ofMinute(row.attempt());
+            if (isClickIn(sum.buckets(), row)) {
+                Burst burst = sum.buckets() != null ? Burst.of(row.attempt()) : Burst.ofMinute(row.attempt());
                 sums.merge(
                         burst,
                         new ClickSum(burst, 1, row.attempt().costMicros()),

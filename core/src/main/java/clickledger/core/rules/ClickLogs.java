@@ -9,10 +9,15 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All click shards at once, for one piece of work.
@@ -44,23 +49,42 @@ record ClickLogs(ReplicaContext context, Runnable requireWanted) {
         return ends.stream().map(Search.End::position).toList();
     }
 
-    /** Gives partial sums of the clicks between two positions of each shard. A key may come many times. */
-    CompletableFuture<?> sum(
-            ClickFilter filter, boolean byBurst, List<Long> from, List<Long> end, Consumer<ClickSum> into) {
-        return each(shard -> sum(shard, new Search.SumClicks(filter, byBurst, from.get(shard), end.get(shard)), into));
+    List<Long> starts() {
+        return Collections.nCopies(context.spec().clickShards(), 0L);
     }
 
-    private CompletableFuture<Done> sum(int shard, Search.SumClicks request, Consumer<ClickSum> into) {
-        if (request.fromPosition() >= request.endPosition()) {
+    /** Gives the bucket of each click between two positions of each shard. */
+    CompletableFuture<?> buckets(ClickFilter filter, List<Long> from, List<Long> end, IntConsumer into) {
+        return each(shard -> walk(
+                from.get(shard),
+                end.get(shard),
+                at -> ask(shard, new Search.SelectBuckets(filter, at, end.get(shard)))
+                        .thenApply(part -> {
+                            Arrays.stream(part.buckets()).forEach(into);
+                            return part.nextPosition();
+                        })));
+    }
+
+    /** Gives partial sums as {@link Search.SumClicks} does. A key may come many times. */
+    CompletableFuture<?> sum(
+            ClickFilter filter, int @Nullable [] buckets, List<Long> from, List<Long> end, Consumer<ClickSum> into) {
+        if (buckets != null && buckets.length == 0) {
             return CompletableFuture.completedFuture(Done.DONE);
         }
-        return ask(shard, request).thenCompose(part -> {
-            part.sums().forEach(into);
-            return sum(
-                    shard,
-                    new Search.SumClicks(
-                            request.filter(), request.byBurst(), part.nextPosition(), request.endPosition()),
-                    into);
-        });
+        return each(shard -> walk(
+                from.get(shard),
+                end.get(shard),
+                at -> ask(shard, new Search.SumClicks(filter, buckets, at, end.get(shard)))
+                        .thenApply(part -> {
+                            part.sums().forEach(into);
+                            return part.nextPosition();
+                        })));
+    }
+
+    /** Repeats a step, which gives the next position, up to the end. */
+    static CompletableFuture<Done> walk(long from, long end, LongFunction<CompletableFuture<Long>> step) {
+        return from >= end
+                ? CompletableFuture.completedFuture(Done.DONE)
+                : step.apply(from).thenCompose(next -> walk(next, end, step));
     }
 }

@@ -6,8 +6,8 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.rules.RuleRequests.PeriodShare;
 import clickledger.core.rules.RuleRequests.Touched;
 import java.math.BigInteger;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -43,18 +43,23 @@ final class Previews {
     }
 
     private CompletableFuture<Touched> sum(RuleTerms terms, ClickLogs logs, List<Long> end) {
-        List<Long> start = Collections.nCopies(end.size(), 0L);
         SortedMap<Integer, PeriodShare> periods = new TreeMap<>();
         Integer limit = terms.maxClicksPerMinute();
-        BurstCounts counts = new BurstCounts();
         CompletableFuture<?> summed = limit == null
-                ? logs.sum(terms.filter(), false, start, end, sum -> add(periods, sum))
-                : logs.sum(terms.filter(), true, start, end, counts::add)
-                        .thenCompose(_ -> logs.sum(terms.filter(), true, start, end, sum -> {
-                            if (counts.of(sum.burst()) > limit) {
-                                add(periods, sum);
-                            }
-                        }));
+                ? logs.sum(terms.filter(), null, logs.starts(), end, sum -> add(periods, sum))
+                : new BurstCounter(logs, limit)
+                        .offenders(terms.filter(), logs.starts(), end)
+                        .thenApply(Map::keySet)
+                        .thenCompose(bursts -> logs.sum(
+                                BurstCounter.narrow(terms.filter(), bursts),
+                                BurstCounter.bucketsOf(bursts),
+                                logs.starts(),
+                                end,
+                                sum -> {
+                                    if (bursts.contains(sum.burst())) {
+                                        add(periods, sum);
+                                    }
+                                }));
         return summed.thenApply(_ -> new Touched(List.copyOf(periods.values())));
     }
 

@@ -6,6 +6,7 @@ import clickledger.core.clicks.ClickRules;
 import clickledger.core.clicks.Search;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.ids.IdHistory.ClickKey;
+import clickledger.core.ids.VerdictRow;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
@@ -177,24 +178,21 @@ final class RuleRunner {
     }
 
     private CompletableFuture<Done> retract(Rule rule, int shard, long fromPosition, long endPosition) {
-        if (fromPosition >= endPosition) {
-            return completedFuture(Done.DONE);
-        }
-        return logs.ask(shard, new Search.SelectVerdicts(rule.author(), fromPosition, endPosition, VERDICTS_A_STEP))
-                .thenCompose(found -> store(
-                                shard,
-                                found.verdicts().stream()
-                                        .map(row -> row.verdict())
-                                        .filter(given -> given.action() == Verdict.Action.VOID)
-                                        .map(given -> new Verdict(
-                                                given.verdictId(),
-                                                given.clickId(),
-                                                Verdict.Action.RETRACT,
-                                                null,
-                                                null,
-                                                rule.author()))
-                                        .toList())
-                        .thenCompose(_ -> retract(rule, shard, found.nextPosition(), endPosition)));
+        return ClickLogs.walk(
+                fromPosition,
+                endPosition,
+                at -> logs.ask(shard, new Search.SelectVerdicts(rule.author(), at, endPosition, VERDICTS_A_STEP))
+                        .thenCompose(found ->
+                                store(shard, retractions(found.verdicts())).thenApply(_ -> found.nextPosition())));
+    }
+
+    private static List<Verdict> retractions(List<VerdictRow> rows) {
+        return rows.stream()
+                .map(VerdictRow::verdict)
+                .filter(given -> given.action() == Verdict.Action.VOID)
+                .map(given -> new Verdict(
+                        given.verdictId(), given.clickId(), Verdict.Action.RETRACT, null, null, given.author()))
+                .toList();
     }
 
     private CompletableFuture<Long> finish(Stored stored, State state, @Nullable String why) {

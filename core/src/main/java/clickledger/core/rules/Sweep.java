@@ -8,10 +8,7 @@ import clickledger.core.clicks.Search.Burst;
 import clickledger.core.ids.ClickFilter;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.model.Attempt;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -32,15 +29,16 @@ final class Sweep {
     private final RuleTerms terms;
 
     /** The bursts over the limit that have clicks in this pass, and whether they have earlier clicks left to void. */
-    private final Map<Burst, Boolean> offenders = new HashMap<>();
+    private Map<Burst, Boolean> offenders = Map.of();
 
-    /** Once a pass is prepared, they include all before its end. */
-    private final BurstCounts counts = new BurstCounts();
+    /** It can't forget, so it is replaced once a day of what it has counted no longer matters. */
+    private @Nullable BurstCounter counter;
 
+    private long counterFromMs;
     private boolean prepared;
     private Pass pass;
     private ClickFilter filter;
-    private long @Nullable [] fingerprints;
+    private int @Nullable [] buckets;
 
     Sweep(ClickLogs logs, RuleTerms terms, Pass pass) {
         this.logs = logs;
@@ -79,7 +77,7 @@ final class Sweep {
                 })
                 .thenRun(() -> {
                     if (offenders.containsValue(true)) {
-                        pass = pass.movedTo(logStarts());
+                        pass = pass.movedTo(logs.starts());
                     }
                 });
     }
@@ -88,45 +86,31 @@ final class Sweep {
         // A click that arrives in this pass is at most a day older than its start. Bursts count whole or not at all.
         long oldestMs =
                 ClickRules.windowStartMs(Math.max(pass.fromMs() - ClickRules.MAX_AGE_MS, pass.endMs() - VOID_REACH_MS));
-        List<Long> counted = prepared ? pass.from() : logStarts();
         prepared = true;
         filter = terms.filter().within(oldestMs, Long.MAX_VALUE);
         Integer limit = terms.maxClicksPerMinute();
         if (limit == null) {
             return completedFuture(pass);
         }
-        counts.forgetBefore(oldestMs);
-        BurstCounts fresh = new BurstCounts();
-        return logs.sum(filter, true, counted, pass.from(), counts::add)
-                .thenCompose(_ -> logs.sum(filter, true, pass.from(), pass.end(), fresh::add))
-                .thenRun(() -> findOffenders(fresh, limit));
-    }
-
-    private void findOffenders(BurstCounts fresh, int limit) {
-        offenders.clear();
-        fresh.forEach((burst, clicks) -> {
-            int earlier = counts.add(burst, clicks);
-            if (earlier + clicks > limit) {
-                offenders.put(burst, earlier > 0 && earlier <= limit);
-            }
+        if (counter == null || filter.fromEventMs() - counterFromMs >= ClickRules.MAX_AGE_MS) {
+            counter = new BurstCounter(logs, limit);
+            counterFromMs = filter.fromEventMs();
+        }
+        return counter.offenders(filter, pass.from(), pass.end()).thenAccept(found -> {
+            offenders = found;
+            buckets = BurstCounter.bucketsOf(found.keySet());
+            filter = BurstCounter.narrow(filter, found.keySet());
         });
-        fingerprints = offenders.keySet().stream()
-                .mapToLong(Burst::fingerprint)
-                .sorted()
-                .toArray();
-        LongSummaryStatistics startsMs =
-                offenders.keySet().stream().mapToLong(Burst::startMs).summaryStatistics();
-        filter = filter.within(startsMs.getMin(), startsMs.getMax() + Burst.MINUTE_MS);
     }
 
     private CompletableFuture<Search.Attempts> select(int shard) {
         long at = pass.at().get(shard);
         long end = pass.end().get(shard);
-        if (at == end || (fingerprints != null && fingerprints.length == 0)) {
+        if (at == end || (buckets != null && buckets.length == 0)) {
             return completedFuture(new Search.Attempts(List.of(), end));
         }
         int limit = Math.ceilDiv(CLICKS_A_STEP, pass.at().size());
-        return logs.ask(shard, new Search.SelectClicks(filter, fingerprints, at, end, limit));
+        return logs.ask(shard, new Search.SelectClicks(filter, buckets, at, end, limit));
     }
 
     private boolean isWanted(StoredAttempt click, long firstNewPosition) {
@@ -135,9 +119,5 @@ final class Sweep {
         }
         Boolean hasEarlierClicks = offenders.get(Burst.of(click.attempt()));
         return hasEarlierClicks != null && (hasEarlierClicks || click.position() >= firstNewPosition);
-    }
-
-    private List<Long> logStarts() {
-        return Collections.nCopies(pass.at().size(), 0L);
     }
 }
