@@ -12,6 +12,8 @@ public final class NodeJvm {
         return List.of(
                 "-Xmx" + heapMb + "m",
                 "-Xms" + heapMb + "m",
+                // The first touch of a page can stall the log. Local nodes share a machine, and take memory as needed.
+                config.definition().local() ? "-XX:-AlwaysPreTouch" : "-XX:+AlwaysPreTouch",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",
                 "-XX:+UseCompactObjectHeaders",

@@ -18,8 +18,11 @@ import java.util.function.Function;
  * @param expected what a right value looks like, for the error message
  */
 public record Setting<T>(String name, String fallback, String expected, Function<String, T> parser) {
-    public static final Setting<ZoneId> BILLING_ZONE =
-            new Setting<>("billing.zone", "UTC", "a time zone such as Asia/Tokyo", ZoneId::of);
+    public static final Setting<ZoneId> BILLING_ZONE = new Setting<>(
+            "billing.zone",
+            "UTC",
+            "a time zone such as Asia/Tokyo, with an offset in whole minutes",
+            SettingText::zone);
     public static final Setting<Duration> BILLING_GRACE =
             duration("billing.grace", "6h15m", Duration.ZERO, Duration.ofDays(7));
     public static final Setting<Currency> BILLING_CURRENCY =

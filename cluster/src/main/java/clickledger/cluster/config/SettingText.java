@@ -3,6 +3,8 @@ package clickledger.cluster.config;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Currency;
 import java.util.Locale;
@@ -38,6 +40,13 @@ public final class SettingText {
             throw new IllegalArgumentException("'" + text + "' is not host:port");
         }
         return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+    }
+
+    /** A day's border must not fall inside a window. No named zone has had such an offset since 1972. */
+    static ZoneId zone(String text) {
+        ZoneId zone = ZoneId.of(text);
+        within(zone.getRules().getOffset(Instant.now()).getTotalSeconds() % 60, 0, 0);
+        return zone;
     }
 
     static Currency currency(String text) {

@@ -18,6 +18,7 @@ class ConfigTest {
     @ParameterizedTest
     @CsvSource({
         "billing.zone,Mars/Olympus",
+        "billing.zone,+08:31:22",
         "billing.grace,6",
         "billing.grace,8d",
         "billing.grace,''",
