@@ -3,6 +3,7 @@ package clickledger.members;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.contract.Command;
 import clickledger.cli.Main;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
@@ -41,7 +42,7 @@ class MembershipTest {
             nodes("add", "--no-wait");
             assertThat(replicasOn(nodes("add"), 5)).isBetween(4L, 5L);
             assertThat(replicasOn(nodes("replicas", "5"), 5)).isEqualTo(7);
-            assertThat(run("drain", "5").text()).contains("5 replicas need as many active nodes");
+            assertThat(run("drain", "5").err()).contains("5 replicas need as many active nodes");
             nodes("replicas", "3");
 
             assertThat(replicasOn(nodes("drain", "2"), 2)).isZero();
@@ -61,22 +62,14 @@ class MembershipTest {
         }
     }
 
-    private record Run(int exitCode, String text) {}
-
     private JsonNode nodes(String... arguments) {
-        Run run = run(arguments);
-        assertThat(run.exitCode()).as(run.text()).isZero();
-        return new JsonMapper().readTree(run.text().lines().toList().getLast());
+        Command command = run(arguments);
+        assertThat(command.exitCode()).as(command.err()).isZero();
+        return new JsonMapper().readTree(command.out());
     }
 
-    private Run run(String... arguments) {
-        List<String> line = new ArrayList<>(List.of("nodes"));
-        line.addAll(List.of(arguments));
-        line.addAll(List.of("--json", "--dir", directory.toString()));
-        StringWriter text = new StringWriter();
-        PrintWriter both = new PrintWriter(text, true);
-        int exitCode = Main.commandLine().setOut(both).setErr(both).execute(line.toArray(String[]::new));
-        return new Run(exitCode, text.toString());
+    private Command run(String... arguments) {
+        return Command.run(directory, ("nodes " + String.join(" ", arguments) + " --json").split(" "));
     }
 
     private static long replicasOn(JsonNode nodes, int node) {
