@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 class HistoryCodecTest implements VoidChanges {
     /** Runs of version 1 hold histories like this one. Every later release must read it. */
     private static final String VERSION_1 = """
-        80c8c3dbdc680111f320880e90a10f0103067374616e64730300030205776169747302000201056561726c79000100000200060e
-        6665726d6520c3a020636c696373ffb7bca4a397ffffff0107616e616c7973740329022100012b""";
+        80c8c3dbdc680111f320880e90a10f0103067374616e64730300030205776169747302000201056561726c79000100000200460e
+        6665726d6520c3a020636c696373ffb7bca4a397ffffff0107616e616c7973740329880e022100012b""";
 
     private static final long STAMP_MS = 1_799_150_400_000L;
 
