@@ -44,3 +44,10 @@ in 17 s, and the next, straight after, 70 MB in 14 s. Ten of those seconds are t
 Neither repeated a round. The rate held, and the watermark's lag stayed under 5 s. Confirmation p99 was 33 to 190 ms in the
 5-second samples during the backups and 32 to 51 ms in most around them, but the machine was too noisy to blame the backup.
 That snapshot of 7.8 million attempts was restored onto five local nodes in 7 s, and they became healthy.
+
+## In the simulation
+
+`RestoreTest` takes the backup's steps amid traffic, with faults in every second schedule. Of 300 snapshots, 279 passed the fit
+check, and every cluster that started from one of those kept all invariants through faults of its own. With the check turned
+round, so that only the misfits of the first 150 were restored, 11 clusters failed: their ledgers waited for batches that nobody
+had, until the click shards refused writes.
