@@ -29,6 +29,8 @@ Validity and the horizon are judged by the entry's stamp. A duplicate renews the
 first reading of the rules hid: a chain of changed retries keeps an id known for days after its click has left the index, and
 a void with no `event_time` must still find that click. So a duplicate carries its click's fields forward.
 
+Under heavy load followers copy the leader's result instead; see [click-path-speed.md](click-path-speed.md).
+
 ## How it is checked
 
 `CountingModel` keeps everything and searches an id's whole past for each decision. `BorderTraffic` moves the clock onto the

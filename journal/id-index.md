@@ -52,6 +52,8 @@ one cache miss. We kept the disk target.
 **Restoring from the archive** replays rows through the same code and must reproduce the checkpoint's checksum, so it needs no
 trust and no second format.
 
+Later, a table under 256 MiB was allowed to grow in steps of 4; see [click-path-speed.md](click-path-speed.md).
+
 ## Results, and the miss
 
 Memory (3.7–4.1 bytes an id in the table, and 0.13 in directories), disk (39.4 and 6.4) and restart (7.2–7.6 s) are at or near their

@@ -27,6 +27,11 @@ file exists, so the moment of deletion can't change an answer.
 One case decided that histories expire whole. A void from day 0 can no longer be retracted on day 100. If a second void from
 day 59 is retracted then, the click must stay void. Expiring verdicts one by one would reinstate it.
 
+In one process on a busy machine, 3 million voids on random recent clicks took 7 to 12 µs each on the loop, half of it to read
+the click from its segment's files, and 1.2 to 2.4 µs off it. They took 80 bytes each on disk. So 50,000/s over three shards is
+a fifth of each loop. On three nodes, `bench --scenario old-verdicts --scale 0.1` stored 2.1 million attempts, let a week pass,
+and voided a million of those clicks; the whole run took 35 s and was exact. Lookups with 60 days of cold runs were not measured.
+
 ## Voids that wait for their click
 
 A lookup per click would cost more than the dedupe itself. Instead each replica keeps 32-bit fingerprints of the ids for which

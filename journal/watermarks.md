@@ -32,6 +32,19 @@ nothing earlier can follow. Every ledger shard gets its part even when that is e
   advances by 1 ms. A move of the manual clock is itself a tick, so a replay doesn't wait for the timer.
 - **A leader with no trusted clock proposes nothing,** ticks included. The watermark then stands still, truthfully.
 
+`bench --scenario idle-and-storm --duration 80s`, three nodes at 250,000 attempts/s on a busy shared machine, 20 s a phase:
+
+| phase | greatest watermark lag | freshness p99 | confirmation p99 | memory of all nodes at the end |
+|---|---|---|---|---|
+| One partition idle | 8.5 s | 8.6 s | 53 ms | 13.9 GiB |
+| One shard idle | 8.6 s | 8.2 s | 25 ms | 14.0 GiB |
+| Only clicks 5 to 6 h late | 14.9 s | 42.4 s | 26 ms | 14.1 GiB |
+| Ordinary traffic again | 34.7 s | 27.5 s | 43 ms | 14.2 GiB |
+
+The heaps, 12 GiB together, were touched beforehand, so that column shows only growth outside them. The totals were exact.
+The limits are 15 s when idle and 75 s in a storm. In the storm the ledger lengthens its publishing interval, and the lag
+that this causes shows mostly after it.
+
 ## Keeping batches for a ledger shard that is away
 
 | option | cost | built |

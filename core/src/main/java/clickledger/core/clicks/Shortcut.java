@@ -25,7 +25,10 @@ final class Shortcut {
     private static final long SILENCE_MS = 400;
 
     /** About three segments. It bounds memory, and what a new leader must apply before it can serve. */
-    private static final long MAX_HELD_BYTES = 128 << 20;
+    private static final long HELD_BYTES_PER_SEGMENT_ROW = 128;
+
+    private static final long LEAST_HELD_BYTES = 8 << 20;
+    private static final long MOST_HELD_BYTES = 128 << 20;
 
     private record Held(long index, LogEntry entry) {}
 
@@ -42,12 +45,15 @@ final class Shortcut {
     private final Loop loop;
     private final ClickState state;
     private final long fromBytesPerSecond;
+    private final long maxHeldBytes;
     private Stretch stretch = new Stretch();
 
     private long lastEntryMs;
     private long meterStartMs;
     private long meteredBytes;
     private long bytesPerSecond;
+    private long markStampMs;
+    private long bytesSinceMark;
     private long adoptedCheckpoints;
 
     Shortcut(ReplicaContext context, ClickState state, long fromBytesPerSecond) {
@@ -55,6 +61,9 @@ final class Shortcut {
         this.state = state;
         this.fromBytesPerSecond = fromBytesPerSecond;
         loop = context.loop();
+        maxHeldBytes = Math.clamp(
+                context.spec().segmentRows() * HELD_BYTES_PER_SEGMENT_ROW, LEAST_HELD_BYTES, MOST_HELD_BYTES);
+        markStampMs = state.machine.stampMs();
         meterStartMs = loop.elapsedMs();
         stretch.ended = true;
     }
@@ -62,7 +71,7 @@ final class Shortcut {
     /** Sees every entry, and tells whether it took it. If not, the caller applies it. */
     boolean hold(long index, LogEntry entry) {
         meter(entry.bytes().length);
-        if (stretch.bytes >= MAX_HELD_BYTES) {
+        if (stretch.bytes >= maxHeldBytes) {
             leave();
         }
         if (stretch.ended) {
@@ -75,7 +84,12 @@ final class Shortcut {
 
     /** Call it on a follower that has just captured a checkpoint at this entry. */
     void enterIfBusy(long index) {
-        if (bytesPerSecond >= fromBytesPerSecond) {
+        // A replay is fast whatever the load was. Holding it back would make the replica seem fit to lead too early.
+        long loggedMs = Math.max(1, state.machine.stampMs() - markStampMs);
+        boolean loggedFast = context.spec().manualClock() || bytesSinceMark * 1000 / loggedMs >= fromBytesPerSecond;
+        markStampMs = state.machine.stampMs();
+        bytesSinceMark = 0;
+        if (loggedFast && bytesPerSecond >= fromBytesPerSecond) {
             stretch = new Stretch();
             stretch.appliedIndex = index;
             watch(stretch);
@@ -99,6 +113,7 @@ final class Shortcut {
     private void meter(int bytes) {
         lastEntryMs = loop.elapsedMs();
         meteredBytes += bytes;
+        bytesSinceMark += bytes;
         if (lastEntryMs - meterStartMs >= METER_MS) {
             bytesPerSecond = meteredBytes * 1000 / (lastEntryMs - meterStartMs);
             meterStartMs = lastEntryMs;
@@ -145,7 +160,7 @@ final class Shortcut {
     private void fetch(Stretch during, ReadSaved.Saved saved) {
         SavedShard later = SavedShard.decode(saved.state());
         List<FileRef> files = state.lacking(later);
-        if (files.stream().mapToLong(FileRef::sizeBytes).sum() > 2 * MAX_HELD_BYTES) {
+        if (files.stream().mapToLong(FileRef::sizeBytes).sum() > 2 * maxHeldBytes) {
             leave();
             return;
         }

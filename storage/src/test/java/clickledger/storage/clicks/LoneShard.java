@@ -42,6 +42,7 @@ import java.util.stream.IntStream;
 /** A click shard of one replica on the real storage code, with its log in a list and two recording ledger shards. */
 final class LoneShard implements ReplicaContext, Shards {
     static final long START_MS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
+    static final long SHORTCUT_BYTES_PER_SECOND = 10_000;
     static final long GRACE_MS = 22_500_000;
 
     final List<RecordingLedger> ledgers = List.of(new RecordingLedger(), new RecordingLedger());
@@ -80,7 +81,11 @@ final class LoneShard implements ReplicaContext, Shards {
     LoneShard(ClusterSpec spec, long maxOutboxBytes) {
         this.spec = spec;
         factory = new ClickShard.Builder(
-                SegmentedIdIndex.factory(64 << 20), RunVerdictStore::open, new ParquetArchive(), maxOutboxBytes, 1);
+                SegmentedIdIndex.factory(64 << 20),
+                RunVerdictStore::open,
+                new ParquetArchive(),
+                maxOutboxBytes,
+                SHORTCUT_BYTES_PER_SECOND);
         start();
     }
 

@@ -9,6 +9,8 @@ import static clickledger.storage.clicks.Samples.retractionOf;
 import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.model.ClusterSpec;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +63,19 @@ class ShortcutTest {
         follower.loop().run(0);
         assertThat(follower.status().adoptedCheckpoints()).isEqualTo(adopted);
         assertTakesOver();
+    }
+
+    @Test
+    void aFollowerThatReplaysASlowLogQuicklyHoldsNothingBack() {
+        LoneShard slow = new LoneShard(LoneShard.spec(false, "UTC", ClusterSpec.Salting.HOT, 1000));
+        LoneShard replaying = slow.newFollower();
+        for (int minute = 1; minute <= 40; minute++) {
+            slow.wallClockMs = OptionalLong.of(START_MS + minute * 60_000L);
+            slow.store(coldClicks(minute + "-", CLICKS_PER_STEP));
+            replaying.replicate();
+            assertThat(replaying.status().counters()).isEqualTo(slow.status().counters());
+            replaying.loop().run(70);
+        }
     }
 
     private void run(int count) {
