@@ -75,7 +75,8 @@ class ReleaseTest {
         assertThat(sendClick(1)).contains("\"accepted\":1");
         assertThat(run("curl -sS http://127.0.0.1:" + port + "/health/ready").exitCode())
                 .isNotZero();
-        assertThat(run("curl -sSk https://127.0.0.1:" + LocalCluster.peerPort(port, 1)).text())
+        assertThat(run("curl -sSk https://127.0.0.1:" + LocalCluster.peerPort(port, 1))
+                        .text())
                 .containsPattern("certificate required|bad certificate|reset by peer|Broken pipe");
         assertThat(run("./clickledger node --config cluster/node-1").text()).contains("another process runs the node");
 
@@ -95,7 +96,8 @@ class ReleaseTest {
 
     @Test
     void aWrongSettingStopsTheNodeAndNamesItself() throws Exception {
-        succeed("./clickledger init --out cluster --node 127.0.0.1 && echo memory.heep=1g >> cluster/node-1/node.properties");
+        succeed(
+                "./clickledger init --out cluster --node 127.0.0.1 && echo memory.heep=1g >> cluster/node-1/node.properties");
         Ended ended = run("./clickledger node --config cluster/node-1");
         assertThat(ended.exitCode()).isNotZero();
         assertThat(ended.text()).hasLineCount(1).contains("unknown setting memory.heep");
@@ -119,8 +121,7 @@ class ReleaseTest {
                         curl -sS --cacert cluster/admin/ca.pem https://127.0.0.1:%d/v1/clicks \
                           -H "Authorization: Bearer $(cat cluster/admin/admin.token)" -H 'Content-Type: application/json' \
                           -d '{"click_id": "c", "advertiser_id": 1, "ad_id": 1, "cost_micros": 1, "event_time": %d}'
-                        """.formatted(port + node - 1, System.currentTimeMillis()))
-                .text();
+                        """.formatted(port + node - 1, System.currentTimeMillis())).text();
     }
 
     private String succeed(String script) throws Exception {
@@ -140,8 +141,9 @@ class ReleaseTest {
     }
 
     private ProcessBuilder shell(String script) {
-        ProcessBuilder shell =
-                new ProcessBuilder("bash", "-ec", script).directory(home.toFile()).redirectErrorStream(true);
+        ProcessBuilder shell = new ProcessBuilder("bash", "-ec", script)
+                .directory(home.toFile())
+                .redirectErrorStream(true);
         shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
         return shell;
     }

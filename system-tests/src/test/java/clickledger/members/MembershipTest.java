@@ -3,16 +3,12 @@ package clickledger.members;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.contract.Command;
-import clickledger.cli.Main;
 import clickledger.contract.Api;
+import clickledger.contract.Command;
 import clickledger.contract.ManualCluster;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -145,9 +145,24 @@ final class RaftInbox implements AutoCloseable {
                     if (reply.getResult() == AppendResult.NOT_LEADER) {
                         return CompletableFuture.completedFuture(reply.toByteArray());
                     }
+                    if (request.getEntriesCount() > 0) {
+                        requireTerm(request.getLeaderTerm());
+                    }
                     leaderHeardMs = RaftTiming.elapsedMs();
                     return CompletableFuture.completedFuture(stored(call, request, reply));
                 }));
+    }
+
+    /**
+     * Ratis checks the term under its lock and writes the entries after leaving it. A vote in between goes to a candidate
+     * that lacks them, so they must not count towards a commit. A vote is decided and its term taken under that lock.
+     */
+    private void requireTerm(long term) {
+        synchronized (division) {
+            if (division.getInfo().getCurrentTerm() != term) {
+                throw unavailable("has left term " + term);
+            }
+        }
     }
 
     private byte[] stored(RaftCall call, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {

@@ -40,12 +40,12 @@ public final class RaftMember implements AutoCloseable {
 
     final TransportRpc rpc;
     final RaftInbox inbox;
+    final RaftServer.Division division;
     private final PeerId self;
     private final LogFolder folder;
     private final Promises promises;
     private final RatisHooks hooks;
     private final RaftServer server;
-    private final RaftServer.Division division;
     private final Leadership leadership;
     private final Backlog backlog = new Backlog();
     private final Fragments fragments = new Fragments();

@@ -1,0 +1,187 @@
+package clickledger.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import clickledger.cluster.identity.Mark;
+import clickledger.cluster.identity.MarkFile;
+import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.net.Transport;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.JavaUtils;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One follower, with the test in the parts of its leader and of a candidate. */
+class RaftInboxTest {
+    private static final ShardId SHARD = ShardId.click(0);
+    private static final PeerId FOLLOWER = new PeerId(1, 1);
+    private static final PeerId LEADER = new PeerId(2, 2);
+    private static final PeerId CANDIDATE = new PeerId(3, 3);
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private final RaftNetwork network = new RaftNetwork(new Unplugged(), Runnable::run);
+    private MarkFile marks;
+    private RaftMember member;
+
+    @BeforeEach
+    void start(@TempDir Path directory) throws IOException {
+        marks = new MarkFile(directory, List.of(SHARD));
+        MarkFile.Slot mark = marks.slot(SHARD);
+        mark.reset(new Mark(FOLLOWER.incarnation(), 0, -1));
+        LogFolder folder = new LogFolder(directory.resolve("log"), SHARD);
+        folder.recover(null, mark);
+        var origin = new RaftMember.Origin(FOLLOWER, List.of(FOLLOWER, LEADER, CANDIDATE), folder, null, mark);
+        member = new RaftMember(network, SHARD, origin, new IdleOwner());
+        member.start();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        member.close();
+        network.close();
+        marks.close();
+    }
+
+    @Test
+    void anEntryIsAcknowledgedWhileItsTermLasts() throws IOException {
+        assertThat(appendFirstEntry().join().getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+        assertThat(votesForEmptyLog()).isFalse();
+    }
+
+    /** Otherwise the leader commits the entry with this member, and the candidate wins with it and drops the entry. */
+    @Test
+    void anEntryIsNotAcknowledgedIfAVoteOvertookIt() throws IOException {
+        CompletableFuture<AppendEntriesReplyProto> answer;
+        // This holds the append between Ratis's check of the term and its write.
+        try (var _ = ((RaftLogBase) member.division.getRaftLog()).readLock()) {
+            answer = appendFirstEntry();
+            await().atMost(PATIENCE).until(RaftInboxTest::anAppendWaitsForTheLog);
+            assertThat(votesForEmptyLog()).isTrue();
+        }
+        assertThat(answer)
+                .failsWithin(PATIENCE)
+                .withThrowableOfType(ExecutionException.class)
+                .havingCause()
+                .isInstanceOf(Refusal.class)
+                .withMessageContaining("has left term 1");
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> appendFirstEntry() {
+        byte[] request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(from(LEADER))
+                .setLeaderTerm(1)
+                .setLeaderCommit(-1)
+                .addEntries(LogEntryProto.newBuilder()
+                        .setTerm(1)
+                        .setIndex(0)
+                        .setStateMachineLogEntry(
+                                StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("a click"))))
+                .build()
+                .toByteArray();
+        return member.inbox
+                .receive(LEADER.node(), new RaftCall(SHARD, RaftCall.Kind.APPEND, request, -1, 0))
+                .thenApply(
+                        answer -> JavaUtils.callAsUnchecked(() -> AppendEntriesReplyProto.parseFrom(answer.proto())));
+    }
+
+    private boolean votesForEmptyLog() throws IOException {
+        RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(from(CANDIDATE))
+                .setCandidateTerm(2)
+                .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(0).setIndex(-1))
+                .build();
+        return member.division
+                .getRaftServer()
+                .requestVote(request)
+                .getServerReply()
+                .getSuccess();
+    }
+
+    private static boolean anAppendWaitsForTheLog() {
+        return Thread.getAllStackTraces().values().stream()
+                .flatMap(Arrays::stream)
+                .anyMatch(frame -> frame.getMethodName().equals("appendImpl"));
+    }
+
+    private static RaftRpcRequestProto from(PeerId sender) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8(sender.toString()))
+                .setReplyId(ByteString.copyFromUtf8(FOLLOWER.toString()))
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftMember.groupOf(SHARD)))
+                .build();
+    }
+
+    private static final class Unplugged implements Transport {
+        @Override
+        public int self() {
+            return FOLLOWER.node();
+        }
+
+        @Override
+        public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
+            return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "unplugged"));
+        }
+
+        @Override
+        public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {}
+    }
+
+    private static final class IdleOwner implements RaftOwner {
+        @Override
+        public void committed() {}
+
+        @Override
+        public void roleChanged() {}
+
+        @Override
+        public void failed(Throwable cause) {}
+
+        @Override
+        public void needsCheckpoint(long index) {}
+
+        @Override
+        public void forgot(String what) {}
+
+        @Override
+        public long appliedIndex() {
+            return -1;
+        }
+
+        @Override
+        public long maxBacklogBytes() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public boolean fitToLead() {
+            return false;
+        }
+
+        @Override
+        public boolean diskLow() {
+            return false;
+        }
+    }
+}
