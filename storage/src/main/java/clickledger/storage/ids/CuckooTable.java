@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ final class CuckooTable {
     private @Nullable CheckedFile file;
 
     /** Entries that found no room, each beneath the lower of its two lines. Empty unless many hashes are equal. */
-    private final LongList overflow = new LongList();
+    private final LongArrayList overflow = new LongArrayList();
 
     private long firstSegment;
     private int size;
@@ -51,7 +52,7 @@ final class CuckooTable {
     }
 
     /** Adds the segments before {@code endSegment} that may hold the hash. Some may be added twice. */
-    void search(long hash, long endSegment, LongList into) {
+    void search(long hash, long endSegment, LongArrayList into) {
         int fingerprint = fingerprint(hash);
         long first = firstLine(hash);
         long second = otherLine(first, fingerprint);
@@ -63,8 +64,9 @@ final class CuckooTable {
             searchLine(second, fingerprint, endSegment, into);
         }
         for (int i = 0; i < overflow.size(); i++) {
-            int entry = (int) overflow.get(i);
-            if (overflow.get(i) == overflowed(first, second, entry) && (entry & Line.FINGERPRINT_MASK) == fingerprint) {
+            int entry = (int) overflow.getLong(i);
+            if (overflow.getLong(i) == overflowed(first, second, entry)
+                    && (entry & Line.FINGERPRINT_MASK) == fingerprint) {
                 addGroup(entry, endSegment, into);
             }
         }
@@ -113,8 +115,8 @@ final class CuckooTable {
             return;
         }
         for (int i = 0; i < overflow.size(); i++) {
-            if (overflow.get(i) == overflowed(first, second, entry)) {
-                overflow.removeAt(i);
+            if (overflow.getLong(i) == overflowed(first, second, entry)) {
+                overflow.removeLong(i);
                 return;
             }
         }
@@ -136,8 +138,8 @@ final class CuckooTable {
             }
         }
         for (int i = overflow.size() - 1; i >= 0; i--) {
-            if (groupOffset((int) overflow.get(i)) < expired) {
-                overflow.removeAt(i);
+            if (groupOffset((int) overflow.getLong(i)) < expired) {
+                overflow.removeLong(i);
                 size--;
             }
         }
@@ -193,13 +195,13 @@ final class CuckooTable {
         return memory.byteSize();
     }
 
-    private void searchLine(long line, int fingerprint, long endSegment, LongList into) {
+    private void searchLine(long line, int fingerprint, long endSegment, LongArrayList into) {
         if (Line.hasFingerprint(memory, line, fingerprint)) {
             addGroups(line, fingerprint, endSegment, into);
         }
     }
 
-    private void addGroups(long line, int fingerprint, long endSegment, LongList into) {
+    private void addGroups(long line, int fingerprint, long endSegment, LongArrayList into) {
         for (int index = Line.count(memory, line) - 1; index >= 0; index--) {
             int entry = Line.get(memory, line, index);
             if ((entry & Line.FINGERPRINT_MASK) == fingerprint) {
@@ -208,7 +210,7 @@ final class CuckooTable {
         }
     }
 
-    private void addGroup(int entry, long endSegment, LongList into) {
+    private void addGroup(int entry, long endSegment, LongArrayList into) {
         long group = (firstSegment >> groupBits) + groupOffset(entry);
         long end = Math.min(endSegment, (group + 1) << groupBits);
         for (long segment = Math.max(firstSegment, group << groupBits); segment < end; segment++) {

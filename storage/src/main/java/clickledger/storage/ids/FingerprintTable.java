@@ -2,6 +2,7 @@ package clickledger.storage.ids;
 
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,7 @@ final class FingerprintTable {
     }
 
     /** Gives the rolled segments that may hold the hash, in any order. Some may be expired or given twice. */
-    void search(long hash, LongList into) {
+    void search(long hash, LongArrayList into) {
         into.clear();
         Part part = partOf(hash);
         part.table.search(hash, segments.open().number(), into);

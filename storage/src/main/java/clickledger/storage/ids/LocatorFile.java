@@ -4,6 +4,7 @@ import clickledger.core.ids.Decision;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -70,7 +71,7 @@ final class LocatorFile implements Locator {
     }
 
     /** Adds the rows that are the last valid attempt in the segment of some id with this hash. */
-    void latestRows(long hash, LongList into) {
+    void latestRows(long hash, LongArrayList into) {
         byte[] entries = readBucket(HashRange.top(hash, bucketBits));
         for (int at = 0; at < entries.length; at += ENTRY_BYTES) {
             long entry = entryAt(entries, at);

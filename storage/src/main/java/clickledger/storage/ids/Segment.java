@@ -10,6 +10,7 @@ import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,10 +73,10 @@ final class Segment implements RawSegment {
         if (inMemory != null) {
             return inMemory.clickAt(inMemory.slotOf(hash, id, idOffset));
         }
-        LongList rows = new LongList();
+        LongArrayList rows = new LongArrayList();
         residentLocator().latestRows(hash, rows);
         for (int i = 0; i < rows.size(); i++) {
-            RowCursor row = residentRows().read((int) rows.get(i));
+            RowCursor row = residentRows().read((int) rows.getLong(i));
             if (row.hasId(id, idOffset)) {
                 return row.click();
             }

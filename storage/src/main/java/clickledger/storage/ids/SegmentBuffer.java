@@ -5,6 +5,7 @@ import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.Verdict;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class SegmentBuffer {
     private int ids;
 
     /** For each id that came from an earlier segment, its hash and how many segments back that was. */
-    private final LongList moves = new LongList();
+    private final LongArrayList moves = new LongArrayList();
 
     private int verdicts;
     private long firstStampMs;
@@ -125,7 +126,7 @@ final class SegmentBuffer {
 
     void visitIds(HashRange range, IdVisitor visitor) {
         for (int i = 0; i < moves.size(); i++) {
-            long move = moves.get(i);
+            long move = moves.getLong(i);
             if (range.contains(move)) {
                 visitor.moved(move & IdHash.MASK, (int) (move & ~IdHash.MASK));
             }
@@ -182,7 +183,7 @@ final class SegmentBuffer {
     }
 
     long[] moves() {
-        return moves.toArray();
+        return moves.toLongArray();
     }
 
     private int mark(long mark, long stampMs) {

@@ -15,6 +15,7 @@ import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -42,7 +43,7 @@ public final class SegmentedIdIndex implements IdIndex {
     private final Segments segments;
     private final FingerprintTable table;
     private final long[] hashes = new long[AttemptColumns.CAPACITY];
-    private final LongList candidates = new LongList();
+    private final LongArrayList candidates = new LongArrayList();
 
     /** How many segments back {@link #findInRolled} last found an id. */
     private int foundSegmentsBack;
@@ -239,16 +240,16 @@ public final class SegmentedIdIndex implements IdIndex {
 
     private @Nullable KnownClick findInRolled(long idHash, byte[] id, int idOffset) {
         table.search(idHash, candidates);
-        return candidates.size() == 0 ? null : askCandidates(idHash, id, idOffset);
+        return candidates.isEmpty() ? null : askCandidates(idHash, id, idOffset);
     }
 
     /** Asks the newest first, since only the id's latest valid attempt counts. */
     private @Nullable KnownClick askCandidates(long idHash, byte[] id, int idOffset) {
-        candidates.sort();
+        candidates.unstableSort(null);
         long asked = -1;
-        for (int i = candidates.size() - 1; i >= 0 && candidates.get(i) >= segments.firstLive(); i--) {
-            if (candidates.get(i) != asked) {
-                asked = candidates.get(i);
+        for (int i = candidates.size() - 1; i >= 0 && candidates.getLong(i) >= segments.firstLive(); i--) {
+            if (candidates.getLong(i) != asked) {
+                asked = candidates.getLong(i);
                 KnownClick click = clickIn(segments.get(asked), idHash, id, idOffset);
                 if (click != null) {
                     foundSegmentsBack = (int) (segments.open().number() - asked);

@@ -11,6 +11,7 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
 import clickledger.storage.disk.DiskFileStore;
 import com.sun.management.OperatingSystemMXBean;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ final class IdIndexBenchmark {
     private final AttemptColumns rows = new AttemptColumns();
     private int judged;
 
-    private final LongList batchNs = new LongList();
+    private final LongArrayList batchNs = new LongArrayList();
     private long trafficNs;
     private long startCpuNs;
 
@@ -161,15 +162,15 @@ final class IdIndexBenchmark {
     private void report(String phase) {
         double attempts = (double) batchNs.size() * BenchmarkTraffic.BATCH_ROWS;
         double live = Math.min(traffic.ids(), HORIZON_IDS);
-        batchNs.sort();
+        batchNs.unstableSort(null);
         System.out.printf(
                 "%s: %.0f ns CPU an attempt, %.0f ns on the loop; batch p99.9 %.1f ms, max %.0f ms;"
                         + " table %.2f B/id, all memory %d MB%n",
                 phase,
                 (PROCESS.getProcessCpuTime() - startCpuNs - trafficNs) / attempts,
-                Arrays.stream(batchNs.toArray()).sum() / attempts,
-                batchNs.get((int) (batchNs.size() * 0.999)) / 1e6,
-                batchNs.get(batchNs.size() - 1) / 1e6,
+                Arrays.stream(batchNs.toLongArray()).sum() / attempts,
+                batchNs.getLong((int) (batchNs.size() * 0.999)) / 1e6,
+                batchNs.getLong(batchNs.size() - 1) / 1e6,
                 index.tableBytes() / live,
                 index.memoryBytes() >> 20);
         batchNs.clear();
