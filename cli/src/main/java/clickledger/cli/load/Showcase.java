@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
+import clickledger.server.billing.Money;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.Comparator;
@@ -84,6 +85,6 @@ record Showcase(JsonNode invoice, List<JsonNode> revisions) {
     }
 
     private static String money(JsonNode object, String field) {
-        return BigDecimal.valueOf(object.required(field).asLong(), 6).toPlainString();
+        return Money.ofMicros(object.required(field).bigIntegerValue()).toPlainString();
     }
 }

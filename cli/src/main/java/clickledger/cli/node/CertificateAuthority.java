@@ -40,7 +40,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** A cluster's own certificate authority. Its key stays with the operator, who needs it to add a node. */
-public final class CertificateAuthority {
+final class CertificateAuthority {
     private static final String KEY_FILE = "ca.key";
     private static final Duration LIFETIME = Duration.ofDays(20 * 365);
     private static final int SERIAL_BITS = 127;
@@ -68,14 +68,14 @@ public final class CertificateAuthority {
         }
     }
 
-    public static CertificateAuthority read(Path adminDir) throws IOException {
+    static CertificateAuthority read(Path adminDir) throws IOException {
         return new CertificateAuthority(
                 (X509CertificateHolder) readPem(adminDir.resolve(Certificates.AUTHORITY_FILE)),
                 new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) readPem(adminDir.resolve(KEY_FILE))));
     }
 
     /** Writes a new key for a node, its certificate and the authority's into the node's configuration folder. */
-    public void issue(Path configDir, String host) throws IOException {
+    void issue(Path configDir, String host) throws IOException {
         String bare = host.replaceAll("[\\[\\]]", "");
         GeneralName name = new GeneralName(IPAddress.isValid(bare) ? GeneralName.iPAddress : GeneralName.dNSName, bare);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};

@@ -64,7 +64,7 @@ public final class Peers {
         this.transport = transport;
         this.directory = directory;
         this.wallClock = wallClock;
-        clockGuard = new ClockGuard(transport.self(), wallClock, Peers::elapsedMs);
+        clockGuard = new ClockGuard(transport.self(), wallClock, Elapsed::nowMs);
         transport.serve(Heartbeat.class, (from, heartbeat) -> {
             note(from, heartbeat);
             return CompletableFuture.completedFuture(ownHeartbeat());
@@ -146,13 +146,13 @@ public final class Peers {
     }
 
     private void ping(int node, Heartbeat own) {
-        long sentMs = elapsedMs();
+        long sentMs = Elapsed.nowMs();
         transport.call(node, own, TIMEOUT_MS).whenComplete((answer, failure) -> {
             boolean wasUp = Boolean.TRUE.equals(answering.put(node, failure == null));
             if (failure == null) {
                 clockGuard.heard(node, answer.wallMs(), sentMs);
                 note(node, answer);
-            } else if (elapsedMs() - sentMs >= TIMEOUT_MS) {
+            } else if (Elapsed.nowMs() - sentMs >= TIMEOUT_MS) {
                 transport.reset(node);
             }
             if (wasUp != (failure == null)) {
@@ -208,9 +208,5 @@ public final class Peers {
             leaders = found;
         }
         leaderListeners.forEach(Runnable::run);
-    }
-
-    static long elapsedMs() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

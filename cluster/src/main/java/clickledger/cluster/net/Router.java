@@ -45,7 +45,7 @@ public final class Router implements Shards {
 
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-        LeaderCall<R> call = new LeaderCall<>(shard, request, Peers.elapsedMs() + timeoutMs);
+        LeaderCall<R> call = new LeaderCall<>(shard, request, Elapsed.nowMs() + timeoutMs);
         unanswered.add(call);
         call.attempt(0);
         return call.answer.whenComplete((_, _) -> unanswered.remove(call));
@@ -130,7 +130,7 @@ public final class Router implements Shards {
                 failed(triesSeen + 1, new Refusal(Refusal.Code.UNAVAILABLE, shard + " has no leader in reach"));
                 return;
             }
-            callReplica(leader.getAsInt(), shard, request, Math.max(1, deadlineMs - Peers.elapsedMs()))
+            callReplica(leader.getAsInt(), shard, request, Math.max(1, deadlineMs - Elapsed.nowMs()))
                     .whenComplete((value, failure) -> {
                         if (failure == null) {
                             answer.complete(value);
@@ -154,7 +154,7 @@ public final class Router implements Shards {
             Refusal.Code code = refusal.code() == Refusal.Code.NOT_LEADER ? Refusal.Code.UNAVAILABLE : refusal.code();
             boolean passing = code == Refusal.Code.UNAVAILABLE || code == Refusal.Code.UNKNOWN;
             if (passing
-                    && Peers.elapsedMs() + pauseMs < deadlineMs
+                    && Elapsed.nowMs() + pauseMs < deadlineMs
                     && !transport.timers().isShutdown()) {
                 transport.timers().schedule(() -> attempt(attempt), pauseMs, TimeUnit.MILLISECONDS);
                 return;

@@ -26,10 +26,7 @@ public record CheckpointPart(int version, byte[] state, List<FileRef> files) {
     public static CheckpointPart read(FileStore store, FileRef file) {
         CheckedFile stored = new CheckedFile(store, file);
         CheckpointPart part = Wire.decode(stored.read(0, Math.toIntExact(stored.length())), CheckpointPart.class);
-        if (part.version() != VERSION) {
-            throw new IllegalStateException(
-                    file.name() + " has format " + part.version() + ", and this release reads " + VERSION);
-        }
+        FormatVersion.require(file.name(), part.version(), VERSION);
         return part;
     }
 

@@ -2,9 +2,9 @@ package clickledger.server.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.core.io.Sha256;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.Base64;
 
@@ -16,8 +16,8 @@ public final class Secrets {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final FastThreadLocal<MessageDigest> SHA_256 = new FastThreadLocal<>() {
         @Override
-        protected MessageDigest initialValue() throws NoSuchAlgorithmException {
-            return MessageDigest.getInstance("SHA-256");
+        protected MessageDigest initialValue() {
+            return Sha256.newDigest();
         }
     };
 

@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import clickledger.cluster.net.Elapsed;
 import clickledger.server.http.Exchange.Stage;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -54,7 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean streaming;
     private boolean advanceScheduled;
     private int unsentAnswers;
-    private long activeAtMs = nowMs();
+    private long activeAtMs = Elapsed.nowMs();
     private long requestStartMs = NEVER;
     private long closeAtMs = NEVER;
 
@@ -67,14 +68,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         watchdog = channel.eventLoop().scheduleWithFixedDelay(this::check, periodMs, periodMs, TimeUnit.MILLISECONDS);
     }
 
-    static long nowMs() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    }
-
     /** Starts the clock on a request, since the decoder says nothing until a head is whole. */
     void bytesArrived() {
         if (requestStartMs == NEVER && takesRequests) {
-            requestStartMs = nowMs();
+            requestStartMs = Elapsed.nowMs();
         }
     }
 
@@ -85,7 +82,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 receiving = dispatcher.open(head);
                 waiting.add(receiving);
                 takesRequests = receiving.keepAlive;
-                requestStartMs = nowMs();
+                requestStartMs = Elapsed.nowMs();
             }
             if (receiving != null) {
                 receive(receiving, (HttpObject) message);
@@ -251,7 +248,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void sent(Exchange exchange, boolean whole) {
         exchange.finish();
         unsentAnswers--;
-        activeAtMs = nowMs();
+        activeAtMs = Elapsed.nowMs();
         if (!whole) {
             channel.close();
         }
@@ -275,7 +272,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         boolean room = closeAtMs != NEVER || (waiting.size() + started.size() < MAX_PIPELINED && channel.isWritable());
         if (room != channel.config().isAutoRead()) {
             channel.config().setAutoRead(room);
-            requestStartMs = receiving == null ? NEVER : nowMs();
+            requestStartMs = receiving == null ? NEVER : Elapsed.nowMs();
         }
     }
 
@@ -288,13 +285,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (inputEnded || !(channel instanceof DuplexChannel socket)) {
             channel.close();
         } else if (closeAtMs == NEVER) {
-            closeAtMs = nowMs() + limits.slowMs();
+            closeAtMs = Elapsed.nowMs() + limits.slowMs();
             socket.shutdownOutput();
         }
     }
 
     private void check() {
-        long nowMs = nowMs();
+        long nowMs = Elapsed.nowMs();
         boolean idle = isQuiet() && receiving == null && nowMs - activeAtMs > limits.idleMs();
         if (idle || nowMs >= closeAtMs || writer.isStalled(limits)) {
             channel.close();

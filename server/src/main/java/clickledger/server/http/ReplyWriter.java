@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import clickledger.cluster.net.Elapsed;
 import clickledger.core.replica.Refusal;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -70,7 +71,7 @@ final class ReplyWriter {
     }
 
     boolean isStalled(HttpLimits limits) {
-        return untakenBytes > 0 && Connection.nowMs() - untakenSinceMs > limits.allowedMs(untakenBytes);
+        return untakenBytes > 0 && Elapsed.nowMs() - untakenSinceMs > limits.allowedMs(untakenBytes);
     }
 
     private void stream(byte[] piece, Reply.Chunks rest, ChannelPromise done) {
@@ -107,12 +108,12 @@ final class ReplyWriter {
     private ChannelFuture send(Object message, int contentBytes) {
         long bytes = contentBytes + 1L;
         if (untakenBytes == 0) {
-            untakenSinceMs = Connection.nowMs();
+            untakenSinceMs = Elapsed.nowMs();
         }
         untakenBytes += bytes;
         return channel.write(message).addListener(_ -> {
             untakenBytes -= bytes;
-            untakenSinceMs = Connection.nowMs();
+            untakenSinceMs = Elapsed.nowMs();
         });
     }
 

@@ -1,6 +1,7 @@
 package clickledger.storage.ids;
 
 import clickledger.core.io.CheckedFile;
+import clickledger.core.io.FormatVersion;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 
@@ -24,10 +25,7 @@ final class Formats {
     }
 
     static void requireVersion(long version, String what) {
-        if (version != VERSION) {
-            throw new IllegalStateException(
-                    what + " has format version " + version + ", but this release reads only version " + VERSION);
-        }
+        FormatVersion.require(what, version, VERSION);
     }
 
     static void writeInts(CheckedFile.Writer file, int... values) {

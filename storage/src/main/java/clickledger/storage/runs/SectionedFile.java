@@ -2,6 +2,7 @@ package clickledger.storage.runs;
 
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FormatVersion;
 import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -54,10 +55,7 @@ final class SectionedFile {
         ByteBuffer trailer = ByteBuffer.wrap(file.read(end, TRAILER_BYTES));
         int count = trailer.getInt();
         int version = trailer.getInt();
-        if (version != VERSION) {
-            throw new IllegalStateException(
-                    file.ref().name() + " has format " + version + ", and this release reads " + VERSION);
-        }
+        FormatVersion.require(file.ref().name(), version, VERSION);
         end -= (long) count * Integer.BYTES;
         ByteBuffer lengths = ByteBuffer.wrap(file.read(end, count * Integer.BYTES));
         byte[][] loaded = new byte[count][];

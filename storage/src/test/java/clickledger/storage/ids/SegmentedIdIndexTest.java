@@ -182,7 +182,7 @@ class SegmentedIdIndexTest {
         IdCheckpoint checkpoint = checked.checkpoint();
         checkpoint.state()[0] = 2;
         Exception refusal = assertThrows(IllegalStateException.class, () -> checked.reopen(checkpoint));
-        assertTrue(refusal.getMessage().contains("format version 2"), refusal.getMessage());
+        assertTrue(refusal.getMessage().contains("has format 2, and this release reads 1"), refusal.getMessage());
     }
 
     /** Replicas of different releases exchange these files by checksum, so version 1 must stay as it is. */

@@ -1,9 +1,9 @@
 package clickledger.core.ledger.publish;
 
+import clickledger.core.io.Sha256;
 import clickledger.core.ledger.store.Row;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /**
@@ -31,7 +31,7 @@ public record Chain(int period, String head, long entries) {
         private static final int BUFFERED_ENTRIES = 32;
 
         private final Chain chain;
-        private final MessageDigest digest = sha256();
+        private final MessageDigest digest = Sha256.newDigest();
         private final ByteBuffer buffer = ByteBuffer.allocate(BUFFERED_ENTRIES * ENTRY_BYTES);
         private long entries;
 
@@ -68,14 +68,6 @@ public record Chain(int period, String head, long entries) {
         private void drain() {
             digest.update(buffer.array(), 0, buffer.position());
             buffer.clear();
-        }
-
-        private static MessageDigest sha256() {
-            try {
-                return MessageDigest.getInstance("SHA-256");
-            } catch (NoSuchAlgorithmException e) {
-                throw new IllegalStateException("every JDK has SHA-256", e);
-            }
         }
     }
 }

@@ -1,6 +1,7 @@
 package clickledger.core.ledger.shard;
 
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.model.ClusterSpec;
@@ -25,10 +26,7 @@ record LedgerCheckpoint(
             return new LedgerCheckpoint(VERSION, Positions.Saved.initial(spec), List.of(), List.of(), List.of());
         }
         LedgerCheckpoint state = Wire.decode(checkpoint.state(), LedgerCheckpoint.class);
-        if (state.version() != VERSION) {
-            throw new IllegalStateException(
-                    "the ledger's checkpoint has format " + state.version() + ", and this release reads " + VERSION);
-        }
+        FormatVersion.require("the ledger's checkpoint", state.version(), VERSION);
         return state;
     }
 
