@@ -22,8 +22,8 @@ Three cases need care, and my first draft missed the second:
 - A node that restarts without the control shard would have answered 401 to good tokens, and senders drop clicks on 401. It
   answers 503 unless it has heard from the leader in the last 10 s, and meanwhile loads the table from any replica.
 
-The admin token stays in the configuration, so that `clickledger status` works without a quorum. The price is that it can't be
-revoked. The table is bounded at 100,000 tokens because it is part of each control checkpoint; one for each of 400,000
+The admin token stays in the configuration, so that `clickledger status` works without a quorum. The price is that revoking it takes
+the setting `admin.token` and a rolling restart. The table is bounded at 100,000 tokens because it is part of each control checkpoint; one for each of 400,000
 advertisers would need it in files.
 
 A route is for operators alone until it says otherwise, and `RolesTest` fails on any route that its table doesn't list.

@@ -92,6 +92,10 @@ class ReleaseTest {
         awaitHealthy();
         nodes.get(1).destroyForcibly().waitFor();
         eventually().until(() -> sendClick(3).contains("\"duplicate\":1"));
+
+        succeed("echo admin.token=revoked >> cluster/node-1/node.properties");
+        start(1, "cluster/node-1");
+        eventually().until(() -> sendClick(1).contains("\"status\":401"));
     }
 
     @Test

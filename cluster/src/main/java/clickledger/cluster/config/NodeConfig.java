@@ -90,6 +90,13 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
         return Setting.OF_NODE.stream().anyMatch(setting -> setting.name().equals(name) && settings.has(setting, text));
     }
 
+    /** Empty, and so the hash of no token, once it is revoked. */
+    public byte[] adminTokenSha256() {
+        return settings.get(Setting.ADMIN_TOKEN) == Setting.Validity.VALID
+                ? definition.adminTokenSha256()
+                : new byte[0];
+    }
+
     public long heapBytes() {
         return settings.find(Setting.MEMORY_HEAP).orElseGet(() -> defaultHeapBytes(machineMemoryBytes()));
     }

@@ -40,6 +40,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Path> HTTP_CERTIFICATE =
             new Setting<>("http.certificate", "node.pem", "a PEM file", Path::of);
     public static final Setting<Path> HTTP_KEY = new Setting<>("http.key", "node.key", "a PKCS #8 PEM file", Path::of);
+    public static final Setting<Validity> ADMIN_TOKEN = choice("admin.token", "valid", Validity.class);
     public static final Setting<Long> MEMORY_HEAP = bytes("memory.heap", "");
     public static final Setting<Long> MEMORY_IDS = bytes("memory.ids", "");
     public static final Setting<Long> DISK_RESERVE = bytes("disk.reserve", "1g");
@@ -66,6 +67,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
             HTTP_TLS,
             HTTP_CERTIFICATE,
             HTTP_KEY,
+            ADMIN_TOKEN,
             MEMORY_HEAP,
             MEMORY_IDS,
             RECOUNT_THREADS,
@@ -82,6 +84,12 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public enum TlsEnd {
         NODE,
         PROXY
+    }
+
+    /** Whether a node honours the token that creation made. */
+    public enum Validity {
+        VALID,
+        REVOKED
     }
 
     T parse(String text) {

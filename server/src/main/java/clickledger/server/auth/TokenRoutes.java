@@ -156,7 +156,8 @@ public final class TokenRoutes {
             throw Problem.invalid("name must be 1 to 64 letters, digits and ._@-, and start with a letter or a digit");
         }
         if (name.equals(TokenCache.ADMIN)) {
-            throw Problem.conflict("the token named admin is part of the nodes' configuration");
+            throw Problem.conflict(
+                    "the token named admin is part of the nodes' configuration; revoke it with the setting admin.token");
         }
         return name;
     }

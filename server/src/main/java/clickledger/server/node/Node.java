@@ -98,7 +98,7 @@ public final class Node implements AutoCloseable {
                 config.listenAddress(Setting.HTTP_LISTEN),
                 Certificates.forClients(config),
                 services,
-                config.definition().adminTokenSha256(),
+                config.adminTokenSha256(),
                 new ConsoleRoutes().routes()));
         started.push(() -> host.handOverLeadership().join());
         LOG.info(
