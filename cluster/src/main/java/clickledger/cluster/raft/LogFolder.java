@@ -66,6 +66,7 @@ public final class LogFolder {
     public Contents recover(@Nullable LogBase base, MarkFile.Slot mark) throws IOException {
         Durable.createDirectories(current);
         long baseIndex = base == null ? -1 : base.index();
+        finishRolls();
         List<Segment> segments = segments();
         List<Long> terms = new ArrayList<>();
         long firstIndex = verify(segments, baseIndex, terms);
@@ -146,6 +147,18 @@ public final class LogFolder {
             }
         }
         return -1;
+    }
+
+    /** A power cut may keep a new segment and lose the renaming that closed the one before. */
+    private void finishRolls() throws IOException {
+        List<Segment> segments = segments();
+        for (int i = 0; i + 1 < segments.size(); i++) {
+            Segment segment = segments.get(i);
+            long lastIndex = segments.get(i + 1).firstIndex() - 1;
+            if (segment.isOpen() && lastIndex >= segment.firstIndex()) {
+                Durable.move(segment.path(), current.resolve("log_" + segment.firstIndex() + "-" + lastIndex));
+            }
+        }
     }
 
     /** Fills in the terms of the unbroken run of entries that ends the log, and gives the index of its first. */

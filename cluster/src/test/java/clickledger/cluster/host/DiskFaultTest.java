@@ -17,9 +17,12 @@ import java.util.Arrays;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Execution(ExecutionMode.CONCURRENT)
 class DiskFaultTest {
     /** Several election timeouts. */
     private static final Duration LONG_ENOUGH_TO_ELECT = Duration.ofSeconds(3);
@@ -144,6 +147,20 @@ class DiskFaultTest {
             node.start();
             cluster.assertNothingLost();
             assertThat(node.identity()).isNotEqualTo(identity);
+        }
+    }
+
+    @Test
+    void aRollThatAPowerCutInterruptedCostsNoVote() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 1, 1)) {
+            cluster.add(5, 0);
+            Node node = cluster.node(1);
+            long nextIndex = node.report().orElseThrow().appliedIndex() + 1;
+            node.stop();
+            Path open = node.logFiles("log_inprogress").getFirst();
+            Files.writeString(open.resolveSibling("log_inprogress_" + nextIndex), "RaftLog1");
+            node.start();
+            cluster.assertNothingLost();
         }
     }
 
