@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,6 +77,11 @@ public final class LocalCluster {
                 throw new ConfigException("setting " + own.name() + " is chosen by a local cluster for each node");
             }
         }
+        // Whatever listens there now could answer the probes for readiness, and pass for this cluster.
+        OptionalInt taken = takenPort(port, nodes);
+        if (taken.isPresent()) {
+            throw new ConfigException("port " + taken.getAsInt() + " is in use; choose another range with --port");
+        }
         List<Member> members = IntStream.rangeClosed(1, nodes)
                 .mapToObj(id -> member(id, port, dialledPort.applyAsInt(id)))
                 .toList();
@@ -106,10 +112,16 @@ public final class LocalCluster {
     /** The first of {@code from}, {@code from + 100} and so on where a cluster of this size finds its ports free. */
     public static int freePort(int from, int nodes) throws IOException {
         return IntStream.iterate(from, port -> peerPort(port, nodes) <= 0xFFFF, port -> port + 100)
-                .filter(port -> IntStream.rangeClosed(1, nodes)
-                        .allMatch(id -> isFree(httpPort(port, id)) && isFree(peerPort(port, id))))
+                .filter(port -> takenPort(port, nodes).isEmpty())
                 .findFirst()
                 .orElseThrow(() -> new IOException("there are no free ports from " + from));
+    }
+
+    private static OptionalInt takenPort(int port, int nodes) {
+        return IntStream.rangeClosed(1, nodes)
+                .flatMap(id -> IntStream.of(httpPort(port, id), peerPort(port, id)))
+                .filter(wanted -> !isFree(wanted))
+                .findFirst();
     }
 
     private static boolean isFree(int port) {
