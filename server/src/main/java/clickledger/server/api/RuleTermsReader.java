@@ -64,10 +64,6 @@ final class RuleTermsReader {
         if (!value.isString() && !value.isIntegralNumber()) {
             throw Problem.invalid(field + " must be a string or a whole number");
         }
-        String text = value.asString();
-        if (text.codePointCount(0, text.length()) > MAX_TEXT_CHARACTERS) {
-            throw Problem.invalid(field + " must be at most " + MAX_TEXT_CHARACTERS + " characters");
-        }
-        return text;
+        return Values.text(field, value.asString(), MAX_TEXT_CHARACTERS);
     }
 }

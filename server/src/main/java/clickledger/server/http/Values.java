@@ -108,6 +108,18 @@ public final class Values {
         return number;
     }
 
+    /** Text of up to {@code maxCharacters} Unicode code points. */
+    public static String text(String field, String text, int maxCharacters) {
+        int characters = text.codePointCount(0, text.length());
+        if (characters > maxCharacters) {
+            throw Problem.invalid(field + " has " + characters + " characters; the limit is " + maxCharacters);
+        }
+        if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+            throw Problem.invalid(field + " is not valid Unicode: it has half of a surrogate pair");
+        }
+        return text;
+    }
+
     /** The day number of a period's name. */
     public static int period(String field, String text) {
         try {

@@ -89,15 +89,7 @@ final class FieldReader {
     /** Text of up to {@code maxCharacters} Unicode code points. */
     String text(String name, JsonParser json, int maxCharacters) {
         requireString(name, json);
-        String text = json.getString();
-        int characters = text.codePointCount(0, text.length());
-        if (characters > maxCharacters) {
-            throw Problem.invalid(name + " has " + characters + " characters; the limit is " + maxCharacters);
-        }
-        if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
-            throw Problem.invalid(name + " is not valid Unicode: it has half of a surrogate pair");
-        }
-        return text;
+        return Values.text(name, json.getString(), maxCharacters);
     }
 
     static String kindOf(JsonParser json) {
