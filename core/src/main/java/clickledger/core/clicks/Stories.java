@@ -40,6 +40,7 @@ record Stories(ReplicaContext context, ClickMachine machine, IdIndex ids) {
         eventTimesMs.add(request.eventTimeMs());
         eventTimesMs.add(latest == null ? null : latest.eventTimeMs());
         verdicts.voidClicks().reversed().forEach(click -> eventTimesMs.add(click.eventTimeMs()));
+        verdicts.verdicts().reversed().forEach(stored -> eventTimesMs.add(stored.foundMs()));
         if (!verdicts.verdicts().isEmpty()) {
             eventTimesMs.add(verdicts.verdicts().getFirst().verdict().eventTimeMs());
         }
@@ -59,6 +60,11 @@ record Stories(ReplicaContext context, ClickMachine machine, IdIndex ids) {
                 .findFirst()
                 .map(clicks::get)
                 .orElse(null);
+        if (click == null && foundAClick(verdicts)) {
+            // The verdicts outlast the click. Told by themselves, they would say that it was never counted or voided.
+            throw new Refusal(
+                    Refusal.Code.NOT_FOUND, "the story of a click over 62 days old is in the export of its period");
+        }
         long recentMs = nowMs - HORIZON_MS;
         List<StoredAttempt> attempts = new ArrayList<>();
         if (!candidates.isEmpty()) {
@@ -79,6 +85,11 @@ record Stories(ReplicaContext context, ClickMachine machine, IdIndex ids) {
                 attempts.stream().map(Stories::withStatus).toList(),
                 verdicts.verdicts(),
                 click == null ? null : counted(click, verdicts));
+    }
+
+    private static boolean foundAClick(Verdicts.Story verdicts) {
+        return !verdicts.voidClicks().isEmpty()
+                || verdicts.verdicts().stream().anyMatch(stored -> stored.foundMs() != null);
     }
 
     private ClickStory.Click counted(StoredAttempt click, Verdicts.Story verdicts) {

@@ -180,4 +180,28 @@ class ClickRulesTest {
                 .containsExactly(ACCEPTED, DUPLICATE, TOO_OLD);
         assertThat(story.click().isVoid()).isFalse();
     }
+
+    @Test
+    void aReinstatedClickIsFoundThroughItsVerdictsPastTheHorizon() {
+        shard.store(c1);
+        shard.store(voidOf("v1", "c1", null), retractionOf("v1", "c1"));
+        shard.advanceTo(START_MS + 7 * DAY_MS);
+        shard.settle();
+
+        assertThat(shard.call(new ReadStory("c1", null)).click().attempt()).isEqualTo(c1);
+    }
+
+    @Test
+    void aVoidClickThatHasLeftTheHistoryIsNotToldAsUncounted() {
+        shard.store(c1);
+        shard.advanceTo(START_MS + 59 * DAY_MS);
+        shard.settle();
+        shard.store(voidOf("v1", "c1", START_MS));
+        shard.advanceTo(START_MS + 70 * DAY_MS);
+        shard.settle();
+
+        assertThatThrownBy(() -> shard.call(new ReadStory("c1", START_MS)))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("over 62 days old");
+    }
 }
