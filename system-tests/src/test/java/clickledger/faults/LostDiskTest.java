@@ -56,6 +56,22 @@ class LostDiskTest {
         });
     }
 
+    /** The copy is of a running node, and lacks only its last moments. */
+    @Test
+    void aBarelyOldDiskMakesNoMajorityWithANodeThatLags() throws Exception {
+        new Scenario("hard-case-barely-old", 305).check(trial -> {
+            confirmWithoutC(trial);
+            Path old = trial.scratch("old");
+            trial.machines.pause(B);
+            Disks.mirror(trial.machines.node(B).dataDir(), old);
+            trial.machines.resume(B);
+            trial.clients.awaitConfirmations(A);
+            trial.machines.kill(B);
+            Disks.mirror(old, trial.machines.node(B).dataDir());
+            expectNoMajorityOfBAndC(trial);
+        });
+    }
+
     /** The configuration is put back too, so only C's copy of the mark gives it away. */
     @Test
     void anOldImageOfAWholeMachineMakesNoMajorityWithANodeThatLags() throws Exception {

@@ -163,6 +163,10 @@ public final class Machines implements AutoCloseable {
         signal("CONT", node);
     }
 
+    void logThreads(int node) throws IOException {
+        signal("QUIT", node);
+    }
+
     /** Nothing that {@code from} sends reaches {@code to}. */
     public void cut(int[] from, int[] to) {
         note("cut " + Arrays.toString(from) + " to", to);

@@ -23,9 +23,11 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.awaitility.core.ConditionTimeoutException;
 import tools.jackson.databind.JsonNode;
 
 /** One run of a scenario: real processes, recording clients, a script of faults, recovery, a last seal and the checks. */
@@ -68,7 +70,7 @@ public final class Trial {
         Result result;
         try (Machines _ = trial.machines;
                 Recorder _ = trial.clients) {
-            result = trial.play(script);
+            result = trial.playOrTellState(script);
             if (judge) {
                 Findings findings = result.findings();
                 assertThat(findings.broken())
@@ -149,6 +151,25 @@ public final class Trial {
                 .required("shards")
                 .valueStream()
                 .toList();
+    }
+
+    /** A cluster that is stuck can say why only while its nodes still run. */
+    private Result playOrTellState(Scenario.Script script) throws Exception {
+        try {
+            return play(script);
+        } catch (ConditionTimeoutException e) {
+            for (int node : machines.all()) {
+                try {
+                    machines.logThreads(node);
+                    Files.writeString(
+                            folder.resolve("health-" + node + ".json"),
+                            endpoint(node).get("/v1/health").toPrettyString());
+                } catch (IOException | NoSuchElementException silent) {
+                    e.addSuppressed(silent);
+                }
+            }
+            throw e;
+        }
     }
 
     private Result play(Scenario.Script script) throws Exception {
