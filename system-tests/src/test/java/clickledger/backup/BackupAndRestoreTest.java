@@ -1,18 +1,18 @@
 package clickledger.backup;
 
-import static clickledger.commands.Ran.clickledger;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.row;
 import static clickledger.contract.ManualCluster.eventually;
+import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.config.NodeConfig;
-import clickledger.commands.Ports;
-import clickledger.commands.Ran;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
+import clickledger.support.Command;
+import clickledger.support.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -160,7 +160,7 @@ class BackupAndRestoreTest {
                         cluster)
                 .succeeded();
 
-        Ran restore = clickledger("restore --json --from", backups, "--config", cluster.resolve("node-2"))
+        Command restore = clickledger("restore --json --from", backups, "--config", cluster.resolve("node-2"))
                 .succeeded();
 
         assertThat(row(restore.lastLineAsJson(), "snapshot", "complete_through"))
@@ -193,7 +193,7 @@ class BackupAndRestoreTest {
         damaged[damaged.length / 2] ^= 1;
         Files.write(file, damaged);
         try {
-            Ran restore = clickledger("restore --from", backups, "--dir", out.resolve("new"));
+            Command restore = clickledger("restore --from", backups, "--dir", out.resolve("new"));
 
             assertThat(restore.exitCode()).isOne();
             assertThat(restore.err()).contains(file + " is damaged");

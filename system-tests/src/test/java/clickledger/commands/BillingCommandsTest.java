@@ -1,14 +1,15 @@
 package clickledger.commands;
 
-import static clickledger.commands.Ran.clickledger;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.row;
 import static clickledger.contract.Api.rows;
 import static clickledger.contract.Api.verdict;
+import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
+import clickledger.support.Command;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -223,7 +224,7 @@ class BillingCommandsTest {
         assertThat(api.get("/v1/feed?cursor=abc").status()).isEqualTo(400);
     }
 
-    private static Ran run(String words) {
+    private static Command run(String words) {
         return clickledger(words, "--dir", directory.resolve("cluster")).succeeded();
     }
 }

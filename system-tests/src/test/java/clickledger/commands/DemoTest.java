@@ -1,8 +1,10 @@
 package clickledger.commands;
 
-import static clickledger.commands.Ran.clickledger;
+import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.support.Command;
+import clickledger.support.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -11,7 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DemoTest {
     @Test
     void survivesAKilledNodeSealsTheExactTotalAndCleansUp(@TempDir Path directory) throws IOException {
-        Ran demo = clickledger("demo --port", Ports.free(), "--tmp", directory).succeeded();
+        Command demo =
+                clickledger("demo --port", Ports.free(), "--tmp", directory).succeeded();
 
         assertThat(demo.err()).contains("killing node 2", "restarting node 2");
         assertThat(demo.out().replaceAll(" +", " "))

@@ -1,12 +1,14 @@
 package clickledger.commands;
 
-import static clickledger.commands.Ran.clickledger;
+import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.local.LocalCluster;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
+import clickledger.support.Command;
+import clickledger.support.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -58,7 +60,7 @@ class ManualClockTest {
                 ClusterOptions.of(cluster.directory()).client().open()) {
             client.submit(new Click("stray", 2, 2, MIDNIGHT_IN_TOKYO, 1, null));
         }
-        Ran run = load("--duration 2h");
+        Command run = load("--duration 2h");
 
         assertThat(run.exitCode()).isNotZero();
         assertThat(run.lastLineAsJson().at("/check/examples").toString())
@@ -69,7 +71,7 @@ class ManualClockTest {
                         "line in 2027-01-05 for ad 2");
     }
 
-    private Ran load(String options) {
+    private Command load(String options) {
         return clickledger("load --json --scale 0.0002 " + options, "--dir", cluster.directory());
     }
 }

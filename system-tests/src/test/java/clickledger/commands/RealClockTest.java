@@ -1,6 +1,6 @@
 package clickledger.commands;
 
-import static clickledger.commands.Ran.clickledger;
+import static clickledger.support.Command.clickledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +8,8 @@ import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.local.LocalCluster;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
+import clickledger.support.Command;
+import clickledger.support.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +60,7 @@ class RealClockTest {
     @Test
     void partsTogetherSendTheWholeStream() {
         String options = "--seed 3 --parts 2 --start " + Instant.now().truncatedTo(ChronoUnit.SECONDS);
-        CompletableFuture<Ran> second = CompletableFuture.supplyAsync(() -> load(options + " --part 2"));
+        CompletableFuture<Command> second = CompletableFuture.supplyAsync(() -> load(options + " --part 2"));
         JsonNode first = load(options + " --part 1").succeeded().lastLineAsJson();
 
         assertThat(List.of(first, second.join().succeeded().lastLineAsJson()))
@@ -72,7 +74,7 @@ class RealClockTest {
                 ClusterOptions.of(cluster.directory()).client().open()) {
             client.submit(new Click("stray", 3_000_070, 70, Instant.now(), 0, null));
         }
-        Ran run = load("--seed 4");
+        Command run = load("--seed 4");
 
         assertThat(run.exitCode()).isNotZero();
         assertThat(run.err()).contains("the totals are not exact: advertiser 3000070");
@@ -112,7 +114,7 @@ class RealClockTest {
         assertThat(runExample("java", directory.resolve("Send.java"), java)).contains("confirmed: true");
     }
 
-    private static Ran load(String options) {
+    private static Command load(String options) {
         return clickledger("load " + options + SMALL, "--dir", cluster.directory());
     }
 

@@ -4,6 +4,7 @@ import static clickledger.contract.Api.click;
 import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.support.Command;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,17 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
+import clickledger.support.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 import tools.jackson.databind.JsonNode;
 
@@ -47,7 +44,7 @@ public final class ManualCluster implements AutoCloseable {
     private static LocalCluster create(Path directory, Instant now, Map<String, String> settings) throws IOException {
         Map<String, String> all = new HashMap<>(Map.of("memory.heap", "512m", "memory.ids", "64m"));
         all.putAll(settings);
-        return LocalCluster.create(directory, NODES, freePorts(), now, all);
+        return LocalCluster.create(directory, NODES, Ports.free(), now, all);
     }
 
     public static ConditionFactory eventually() {
@@ -105,25 +102,5 @@ public final class ManualCluster implements AutoCloseable {
     @Override
     public void close() {
         local.kill();
-    }
-
-    /** Below the range from which the system picks the ports of outgoing connections. */
-    private static int freePorts() {
-        return new Random()
-                .ints(200, 320)
-                .map(block -> block * 100)
-                .filter(port -> IntStream.rangeClosed(1, NODES)
-                        .allMatch(id ->
-                                isFree(LocalCluster.httpPort(port, id)) && isFree(LocalCluster.peerPort(port, id))))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

@@ -8,6 +8,7 @@ import static clickledger.contract.ManualCluster.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.support.Command;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

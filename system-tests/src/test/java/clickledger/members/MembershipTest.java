@@ -4,8 +4,8 @@ import static clickledger.contract.ManualCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.contract.Api;
-import clickledger.contract.Command;
 import clickledger.contract.ManualCluster;
+import clickledger.support.Command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

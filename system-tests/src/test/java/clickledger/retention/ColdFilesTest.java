@@ -1,28 +1,25 @@
 package clickledger.retention;
 
+import static clickledger.support.Command.clickledger;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import clickledger.cli.Main;
-import clickledger.cli.api.ClusterOptions;
-import clickledger.cli.local.LocalCluster;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
 import clickledger.cluster.config.NodeConfig;
-import clickledger.commands.Ports;
 import clickledger.server.node.Node;
+import clickledger.support.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,51 +32,41 @@ class ColdFilesTest {
     private static final Instant NOON = Instant.parse(DAY + "T12:00:00Z");
     private static final Instant LATER = NOON.plus(Duration.ofDays(5));
     private static final int CLICKS = 200;
-    private static final List<Node> NODES = new ArrayList<>();
-    private static final List<NodeConfig> CONFIGS = new ArrayList<>();
 
     @TempDir
     static Path folder;
 
+    private static EmbeddedCluster cluster;
     private static ClickLedgerClient client;
 
     @BeforeAll
     static void ageOneDay() throws IOException {
-        LocalCluster cluster = LocalCluster.create(
-                folder.resolve("cluster"),
-                3,
-                Ports.free(),
-                NOON,
-                Map.of(
-                        "shards",
-                        "1",
-                        "retention.hot",
-                        "3d",
-                        "cold.dir",
-                        folder.resolve("cold").toString()));
-        for (var node : cluster.nodes()) {
-            CONFIGS.add(NodeConfig.read(node.configDir()));
-            NODES.add(Node.start(CONFIGS.getLast(), Node.Environment.REAL));
-        }
-        eventually(() -> assertThat(cluster.nodes()).allMatch(LocalCluster::isReady));
-        client = ClusterOptions.of(cluster.directory()).client().open();
+        Map<String, String> settings = Map.of(
+                "shards",
+                "1",
+                "retention.hot",
+                "3d",
+                "cold.dir",
+                folder.resolve("cold").toString());
+        cluster = new EmbeddedCluster(folder.resolve("cluster"), NOON, settings, Node.Environment.REAL);
+        client = cluster.client();
         for (int i = 0; i < CLICKS; i++) {
             client.submit(new Click("c" + i, 1, 1 + i % 5, NOON, 1000, null));
         }
-        setClock(LATER);
-        eventually(() -> assertThat(dayFile(CONFIGS.getFirst())).exists());
+        cluster.setClock(LATER);
+        eventually(() -> assertThat(dayFile(cluster.config(1))).exists());
         client.submit(new Click("recent", 2, 1, LATER, 1000, null));
-        setClock(LATER.plus(Duration.ofDays(1)));
-        CONFIGS.forEach(
-                config -> eventually(() -> assertThat(oldArchiveFile(config)).isSymbolicLink()));
+        cluster.setClock(LATER.plus(Duration.ofDays(1)));
+        cluster.configs()
+                .forEach(config ->
+                        eventually(() -> assertThat(oldArchiveFile(config)).isSymbolicLink()));
     }
 
     @AfterAll
     static void stop() {
-        if (client != null) {
-            client.close();
+        if (cluster != null) {
+            cluster.close();
         }
-        NODES.forEach(Node::close);
     }
 
     @Test
@@ -87,7 +74,7 @@ class ColdFilesTest {
         eventually(() ->
                 assertThat(files(folder.resolve("cold/node-1/ledger-0"), "*")).isNotEmpty());
         assertThat(files(folder.resolve("cold/node-1/click-0"), "*")).hasSize(1);
-        eventually(() -> assertThat(files(clickFiles(CONFIGS.getFirst()), "attempts-*"))
+        eventually(() -> assertThat(files(clickFiles(cluster.config(1)), "attempts-*"))
                 .filteredOn(file -> Files.isRegularFile(file, NOFOLLOW_LINKS))
                 .hasSize(1));
     }
@@ -98,19 +85,11 @@ class ColdFilesTest {
                         .get("clicks")
                         .asLong())
                 .isEqualTo(CLICKS);
-        String export = folder.resolve("export").toString();
+        Path export = folder.resolve("export");
 
-        assertThat(Main.commandLine()
-                        .execute(
-                                "export",
-                                "--dir",
-                                folder.resolve("cluster").toString(),
-                                "--period",
-                                DAY,
-                                "--out",
-                                export))
-                .isZero();
-        assertThat(Main.commandLine().execute("verify", export)).isZero();
+        clickledger("export --period", DAY, "--dir", folder.resolve("cluster"), "--out", export)
+                .succeeded();
+        clickledger("verify", export).succeeded();
     }
 
     @Test
@@ -126,7 +105,7 @@ class ColdFilesTest {
 
     @Test
     void aDamagedColdFileIsRepaired() throws IOException {
-        Path file = oldArchiveFile(CONFIGS.get(1));
+        Path file = oldArchiveFile(cluster.config(2));
         byte[] sound = Files.readAllBytes(file);
         byte[] damaged = sound.clone();
         damaged[damaged.length / 2] ^= 1;
@@ -138,16 +117,16 @@ class ColdFilesTest {
 
     @Test
     void aNodeThatLosesBothDisksGetsItsColdFilesBack() throws IOException {
-        NodeConfig config = CONFIGS.getLast();
-        NODES.removeLast().close();
-        delete(config.dataDir());
-        delete(folder.resolve("cold/node-3"));
+        NodeConfig config = cluster.config(3);
+        cluster.stop(3);
+        FileUtils.deleteFully(config.dataDir());
+        FileUtils.deleteFully(folder.resolve("cold/node-3"));
 
-        NODES.add(Node.start(config, Node.Environment.REAL));
+        cluster.start(3);
 
         eventually(() -> assertThat(oldArchiveFile(config))
                 .isSymbolicLink()
-                .hasSameBinaryContentAs(oldArchiveFile(CONFIGS.getFirst())));
+                .hasSameBinaryContentAs(oldArchiveFile(cluster.config(1))));
     }
 
     private static Path clickFiles(NodeConfig config) {
@@ -172,21 +151,6 @@ class ColdFilesTest {
             throw new AssertionError("cannot list " + directory, e);
         }
         return found;
-    }
-
-    private static void delete(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        }
-    }
-
-    private static void setClock(Instant now) {
-        client.flush();
-        eventually(() -> assertThat(client.request("POST", "/v1/clock", Map.of("now", now.toString()))
-                        .status())
-                .isEqualTo(200));
     }
 
     private static void eventually(ThrowingRunnable assertion) {

@@ -3,18 +3,14 @@ package clickledger.sealing;
 import static clickledger.sealing.MiscountingLedger.DOUBLED_AD;
 import static clickledger.sealing.MiscountingLedger.LOST_AD;
 import static clickledger.sealing.MiscountingLedger.SHIFTED_AD;
+import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import clickledger.cli.Main;
-import clickledger.cli.api.ClusterOptions;
-import clickledger.cli.local.LocalCluster;
-import clickledger.cli.local.LocalNode;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
 import clickledger.cluster.config.NodeConfig;
-import clickledger.commands.Ports;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.recount.Database;
@@ -22,9 +18,9 @@ import clickledger.recount.Limits;
 import clickledger.recount.Sha256;
 import clickledger.server.node.Node;
 import clickledger.server.node.Replicas;
+import clickledger.support.Command;
+import clickledger.support.EmbeddedCluster;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,8 +44,6 @@ import tools.jackson.databind.JsonNode;
  * and an auditor must be able to check every period from its export.
  */
 class SealAndAuditTest {
-    private record Run(int exitCode, String text) {}
-
     private static final String LONG_DAY = "2027-11-07";
     private static final String NEXT_DAY = "2027-11-08";
     private static final String EMPTY_DAY = "2027-11-09";
@@ -57,16 +51,21 @@ class SealAndAuditTest {
     private static final Instant LAST_MINUTE = Instant.parse("2027-11-08T04:59:00Z");
     private static final Instant CUT = Instant.parse("2027-11-08T11:15:00Z");
     private static final long COST = 12_345;
-    private static final List<Node> NODES = new ArrayList<>();
 
     @TempDir
     static Path folder;
 
+    private static EmbeddedCluster cluster;
     private static ClickLedgerClient client;
 
     @BeforeAll
     static void billTwoDaysAndExportThem() throws IOException {
-        start();
+        cluster = new EmbeddedCluster(
+                folder.resolve("cluster"),
+                NOON,
+                Map.of("billing.zone", "America/New_York"),
+                new Node.Environment(InstantSource.system(), SealAndAuditTest::replicas));
+        client = cluster.client();
         for (int i = 0; i < 300; i++) {
             client.submit(new Click("c" + i, 1 + i % 20, 1 + i % 7, NOON.minusSeconds(i), COST, "pub-1"));
         }
@@ -79,30 +78,28 @@ class SealAndAuditTest {
         client.submit(new Click("old", 1, 1, NOON.minus(Duration.ofDays(2)), COST, null));
         client.submit(new Verdict("v", "c2", Verdict.Action.VOID, "farm", null));
         client.submit(new Verdict("v", "nobody", Verdict.Action.VOID, "farm", null));
-        setClock(CUT.minus(Duration.ofMinutes(10)));
+        cluster.setClock(CUT.minus(Duration.ofMinutes(10)));
         client.submit(new Click("just-in-time", 1, 1, LAST_MINUTE, COST, null));
-        setClock(CUT);
+        cluster.setClock(CUT);
         client.submit(new Click("after-the-cut", 1, 1, LAST_MINUTE, COST, null));
         client.submit(new Click("next-day", 1, 1, CUT, COST, null));
         client.submit(new Verdict("v", "c2", Verdict.Action.RETRACT, null, null));
-        setClock(CUT.plus(Duration.ofHours(20)));
+        cluster.setClock(CUT.plus(Duration.ofHours(20)));
         client.submit(new Verdict("v", "c5", Verdict.Action.VOID, "farm", NOON.minusSeconds(5)));
-        setClock(CUT.plus(Duration.ofDays(60)));
+        cluster.setClock(CUT.plus(Duration.ofDays(60)));
         await().atMost(Duration.ofMinutes(2))
                 .untilAsserted(() -> assertThat(period("2028-01-06").toString()).contains("\"sealed\""));
         for (String day : List.of(LONG_DAY, NEXT_DAY, EMPTY_DAY)) {
-            Run export =
-                    run("export", "--dir", folder.resolve("cluster"), "--period", day, "--out", folder.resolve(day));
-            assertThat(export.exitCode()).as(export.text()).isZero();
+            clickledger("export", "--dir", folder.resolve("cluster"), "--period", day, "--out", folder.resolve(day))
+                    .succeeded();
         }
     }
 
     @AfterAll
     static void stop() {
-        if (client != null) {
-            client.close();
+        if (cluster != null) {
+            cluster.close();
         }
-        NODES.forEach(Node::close);
     }
 
     @Test
@@ -159,15 +156,15 @@ class SealAndAuditTest {
 
     @Test
     void verifiesTheChainOfExports() {
-        Run verify = run(
-                "verify",
-                folder.resolve(LONG_DAY),
-                folder.resolve(NEXT_DAY),
-                folder.resolve(EMPTY_DAY),
-                "--seal-hash",
-                period(EMPTY_DAY).get("seal_hash").asString());
-        assertThat(verify.exitCode()).as(verify.text()).isZero();
-        assertThat(verify.text()).contains(LONG_DAY + " verified", "303 clicks", "21 invoices, 4 adjustments");
+        Command verify = clickledger(
+                        "verify",
+                        folder.resolve(LONG_DAY),
+                        folder.resolve(NEXT_DAY),
+                        folder.resolve(EMPTY_DAY),
+                        "--seal-hash",
+                        period(EMPTY_DAY).get("seal_hash").asString())
+                .succeeded();
+        assertThat(verify.out()).contains(LONG_DAY + " verified", "303 clicks", "21 invoices, 4 adjustments");
         assertFails("seal.json of 2027-11-09 doesn't follow", folder.resolve(LONG_DAY), folder.resolve(EMPTY_DAY));
         assertFails("seal.json has the hash", folder.resolve(EMPTY_DAY), "--seal-hash", "00");
     }
@@ -230,32 +227,11 @@ class SealAndAuditTest {
         assertThat(sql(day, script)).map(Long::parseLong).isEqualTo(figures(period(day), "clicks", "cost_micros"));
     }
 
-    private static void start() throws IOException {
-        LocalCluster cluster = LocalCluster.create(
-                folder.resolve("cluster"), 3, Ports.free(), NOON, Map.of("billing.zone", "America/New_York"));
-        for (LocalNode node : cluster.nodes()) {
-            NODES.add(Node.start(
-                    NodeConfig.read(node.configDir()),
-                    new Node.Environment(InstantSource.system(), SealAndAuditTest::replicas)));
-        }
-        await().atMost(Duration.ofMinutes(2))
-                .until(() -> cluster.nodes().stream().allMatch(LocalCluster::isReady));
-        client = ClusterOptions.of(cluster.directory()).client().open();
-    }
-
     private static Replica.Factory replicas(NodeConfig config, ShardId shard) {
         Replica.Factory real = Replicas.factory(config, shard);
         return shard.kind() == ShardId.Kind.LEDGER
                 ? (context, checkpoint) -> new MiscountingLedger(real.open(context, checkpoint))
                 : real;
-    }
-
-    private static void setClock(Instant now) {
-        client.flush();
-        await().atMost(Duration.ofMinutes(1))
-                .until(() -> client.request("POST", "/v1/clock", Map.of("now", now.toString()))
-                                .status()
-                        == 200);
     }
 
     private static JsonNode period(String day) {
@@ -290,18 +266,9 @@ class SealAndAuditTest {
     }
 
     private static void assertFails(String message, Object... arguments) {
-        Run verify = run("verify", arguments);
-        assertThat(verify.text()).contains(message).hasLineCount(1);
+        Command verify = clickledger("verify", arguments);
+        assertThat(verify.out()).isEmpty();
+        assertThat(verify.err()).contains(message).hasLineCount(1);
         assertThat(verify.exitCode()).isEqualTo(1);
-    }
-
-    private static Run run(String command, Object... arguments) {
-        StringWriter text = new StringWriter();
-        int exitCode = Main.commandLine()
-                .setOut(new PrintWriter(text))
-                .setErr(new PrintWriter(text))
-                .execute(Stream.concat(Stream.of(command), Stream.of(arguments).map(Object::toString))
-                        .toArray(String[]::new));
-        return new Run(exitCode, text.toString());
     }
 }
