@@ -27,6 +27,8 @@
          the failure. -->
     <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone>
     <nullaway>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=clickledger</nullaway>
+    <!-- A module's test classes are spread over one JVM for every eight cores. -->
+    <test.forks>0.125C</test.forks>
     <duckdb.version>2.0.0.1</duckdb.version>
     <parquet.version>1.18.2</parquet.version>
     <ratis.version>3.3.0</ratis.version>
@@ -116,6 +118,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

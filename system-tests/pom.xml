@@ -9,6 +9,11 @@
   <artifactId>clickledger-system-tests</artifactId>
   <description>The seeded simulation, and real processes under faults.</description>
 
+  <properties>
+    <!-- These run side by side within one JVM, which hands out their ports; see junit-platform.properties. -->
+    <test.forks>1</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>clickledger</groupId>

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
  * Runs one short schedule without faults and notes each step of checkpointing, archiving and sealing. Then it runs the
  * schedule again for every step and crashes there: once that node alone, and once all nodes.
  */
+@ManyRuns
 class CrashAtEveryStepTest {
     private record Crash(int step, boolean allNodes) {}
 

@@ -31,6 +31,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Rules are created and retracted while clicks arrive late and nodes fail. The archive shows what they did. */
+@ManyRuns
 class FraudRulesTest {
     private static final long TIMEOUT_MS = 4000;
     private static final long MINUTE_MS = 60_000;

@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the simulation can fail: each bug must break its invariant within the seeds that every build runs. */
+@ManyRuns
 class PlantedBugTest {
     private static final int SEEDS = 1000;
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
  * Takes the steps of a backup amid traffic and faults. Whenever {@link Snapshot#misfit} lets the result pass, a cluster
  * that starts from it must keep every invariant, through faults of its own.
  */
+@ManyRuns
 class RestoreTest {
     private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 100);
     private static final long HOLD_MS = 60_000;

@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Random schedules of faults. docs/internals/simulation.md says how to run more of them, or to follow one. */
+@ManyRuns
 class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
     private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 1000);
