@@ -1,12 +1,11 @@
 // @ts-check
 import { go, href, path } from "../lib/address.js";
-import { ApiError, send } from "../lib/api.js";
+import { send } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, counted, inCurrency, money } from "../lib/numbers.js";
 import { session } from "../lib/session.js";
 import { action, confirmed, field, form, idField, timeField, typedTime } from "../ui/forms.js";
 import { periodLink } from "../ui/links.js";
-import { describe } from "../ui/loading.js";
 import { badge, card, heading, link, note, notice, tiles } from "../ui/parts.js";
 import { numberColumn, table } from "../ui/table.js";
 
@@ -61,7 +60,7 @@ async function preview(criteria) {
   return [
     h("h2", {}, "Preview"),
     tiles(
-      ["Clicks to void", count(touched.clicks), "Including any that are void already"],
+      ["Clicks to void", count(touched.clicks), `Besides ${count(touched.already_void)} void already`],
       ["Sealed periods touched", count(sealed)],
       [inCurrency("Their cost"), money(touched.cost_micros)],
     ),
@@ -70,7 +69,7 @@ async function preview(criteria) {
         "warn",
         "Sealed invoices don't change. Their clicks are credited on a later invoice, as prior-period lines.",
       ),
-    table(columns, touched.periods, "No click matches so far. The rule would still catch those that arrive later."),
+    table(columns, touched.periods, "There is no click to void so far. The rule would still catch those that arrive later."),
     action("Apply this rule", () => apply(criteria, touched), "danger"),
   ];
 }
@@ -87,11 +86,6 @@ async function apply(criteria, touched) {
   ];
   if (!(await confirmed("Apply the rule", consequence))) return;
   /** @type {Api.Rule} */
-  const rule = await send("POST", "/v1/rules", criteria).catch((error) => {
-    if (!(error instanceof ApiError && error.isTemporary)) throw error;
-    throw new Error(
-      `${describe(error)} The rule may have been made all the same: look at the list before you apply it again.`,
-    );
-  });
+  const rule = await send("POST", "/v1/rules", criteria);
   go(href(path`/rules/${rule.rule_id}`));
 }

@@ -247,6 +247,7 @@ declare namespace Api {
   interface Preview {
     clicks: number;
     cost_micros: bigint;
+    already_void: number;
     periods: PeriodPreview[];
   }
 

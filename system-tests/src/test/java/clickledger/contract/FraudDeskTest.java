@@ -62,6 +62,11 @@ class FraudDeskTest {
 
         String rule = apply("--advertiser=1", "--source=farm", 30);
         assertThat(clicksOf(1)).isEqualTo(3);
+        assertThat(apply("--advertiser=1", "--source=farm", 30))
+                .as("the rule of a repeated request")
+                .isEqualTo(rule);
+        assertThat(run("void", "--advertiser=1", FROM, TO).out())
+                .contains("would void 3 clicks, cost 0.003", "30 more clicks match, but are void already");
         cluster.local().kill();
         cluster.startAll();
         cluster.store("/v1/clicks", List.of(fromSource("farm", "late", 1), fromSource("shop", "honest", 1)));

@@ -21,12 +21,15 @@ import clickledger.core.rules.RuleTerms;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import clickledger.testkit.CountingModel;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -87,8 +90,10 @@ class FraudRulesTest {
                                             || rule.outcome().state() == Rule.State.RETRACTED))
                     .rules();
             time.advanceTo(createdMs + 8 * DAY_MS);
-            List<Truth.Judged> rows = archivedRows(createdMs + 7 * DAY_MS);
-            finished.forEach(rule -> check(rule, rows));
+            List<Truth> shards = archived(createdMs + 7 * DAY_MS);
+            List<Truth.Judged> rows =
+                    shards.stream().flatMap(shard -> shard.rows().stream()).toList();
+            finished.forEach(rule -> check(rule, rows, voidClicks(shards)));
             return finished.stream()
                     .mapToLong(rule -> rule.outcome().voidedClicks())
                     .sum();
@@ -143,8 +148,8 @@ class FraudRulesTest {
             var _ = world.outside().callLeader(shard, request, TIMEOUT_MS);
         }
 
-        private List<Truth.Judged> archivedRows(long throughMs) {
-            List<Truth.Judged> all = new ArrayList<>();
+        private List<Truth> archived(long throughMs) {
+            List<Truth> all = new ArrayList<>();
             for (ShardId shard : world.spec().shards(ShardId.Kind.CLICK)) {
                 Member holder = world.group(shard).members().getFirst();
                 List<ArchiveRows.Row> rows = inspector
@@ -158,12 +163,12 @@ class FraudRulesTest {
                         .stream()
                         .flatMap(segment -> archive.of(segment, holder.disk().files()).stream())
                         .toList();
-                all.addAll(Truth.of(world.spec().calendar(), rows).rows());
+                all.add(Truth.of(world.spec().calendar(), rows));
             }
             return all;
         }
 
-        private void check(Rule rule, List<Truth.Judged> rows) {
+        private void check(Rule rule, List<Truth.Judged> rows, Set<Attempt> voidClicks) {
             List<Attempt> matching = matching(rule.terms(), rows);
             Set<String> expected = matching.stream()
                     .map(click -> "rule-" + rule.id() + "-" + click.eventTimeMs() + " " + click.clickId())
@@ -181,10 +186,30 @@ class FraudRulesTest {
             assertThat(given(rule, Verdict.Action.RETRACT, rows))
                     .isEqualTo(rule.retracted() == null ? Set.of() : voids);
             RuleRequests.Touched preview = inspector.ask(ShardId.CONTROL, new RuleRequests.Preview(rule.terms()));
-            assertThat(preview.periods().stream()
-                            .mapToLong(RuleRequests.PeriodShare::clicks)
-                            .sum())
-                    .isEqualTo(matching.size());
+            List<Attempt> billed = matching.stream()
+                    .filter(click -> !voidClicks.contains(click))
+                    .toList();
+            assertThat(sum(preview, RuleRequests.PeriodShare::clicks)).isEqualTo(billed.size());
+            assertThat(sum(preview, RuleRequests.PeriodShare::alreadyVoid)).isEqualTo(matching.size() - billed.size());
+            assertThat(sum(preview, share -> share.costMicros().longValueExact()))
+                    .isEqualTo(billed.stream().mapToLong(Attempt::costMicros).sum());
+        }
+
+        private static long sum(RuleRequests.Touched preview, ToLongFunction<RuleRequests.PeriodShare> figure) {
+            return preview.periods().stream().mapToLong(figure).sum();
+        }
+
+        private static Set<Attempt> voidClicks(List<Truth> shards) {
+            Set<Attempt> clicks = new HashSet<>();
+            for (CountingModel.Change change :
+                    shards.stream().flatMap(shard -> shard.changes().stream()).toList()) {
+                switch (change.kind()) {
+                    case VOID -> clicks.add(change.click());
+                    case REINSTATE -> clicks.remove(change.click());
+                    case ON_TIME, LATE -> {}
+                }
+            }
+            return clicks;
         }
 
         private static List<Attempt> matching(RuleTerms terms, List<Truth.Judged> rows) {

@@ -110,7 +110,7 @@ public final class VoidCommand implements Callable<Integer> {
         try (ClickLedgerClient client =
                 cluster.client().readTimeout(timeout).stallTimeout(timeout).open()) {
             if (rule.apply && !fileOptions.isDryRun()) {
-                new RuleWatch(client, output).follow(client.post("/v1/rules", body));
+                new RuleWatch(client, output).follow(client.postRepeatable("/v1/rules", body));
             } else {
                 output.report(client.post("/v1/rules/preview", body), this::printPreview);
             }
@@ -128,6 +128,10 @@ public final class VoidCommand implements Callable<Integer> {
                     period.get("clicks").longValue(),
                     Words.money(period, "cost_micros"),
                     period.get("sealed").booleanValue() ? "; sealed, so credited on a later invoice" : "");
+        }
+        long alreadyVoid = preview.get("already_void").longValue();
+        if (alreadyVoid > 0) {
+            output.line("%,d more clicks match, but are void already", alreadyVoid);
         }
         output.line("nothing was changed; add --apply to create the rule");
     }

@@ -7,6 +7,7 @@ import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,6 +155,10 @@ final class ClickMachine {
 
     List<HeavyHitters.HotAd> hotAds() {
         return heavyHitters.hotAds();
+    }
+
+    Predicate<Attempt> voidTest() {
+        return verdicts.voidTest(stampMs());
     }
 
     Verdicts.Story verdictStory(String clickId) {

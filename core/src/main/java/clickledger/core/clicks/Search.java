@@ -55,8 +55,13 @@ public final class Search {
 
     public record Buckets(int[] buckets, long nextPosition) {}
 
-    /** Sums clicks, void ones too: by burst those in the sorted {@code buckets}, or without buckets all by minute. */
-    public record SumClicks(ClickFilter filter, int @Nullable [] buckets, long fromPosition, long endPosition)
+    /**
+     * Sums clicks: by burst those in the sorted {@code buckets}, or without buckets all by minute.
+     *
+     * @param voidApart whether clicks that are void now are counted apart, or like any other
+     */
+    public record SumClicks(
+            ClickFilter filter, int @Nullable [] buckets, boolean voidApart, long fromPosition, long endPosition)
             implements Request<ClickSums> {
         @Override
         public Lane lane() {
@@ -66,7 +71,12 @@ public final class Search {
 
     public record ClickSums(List<ClickSum> sums, long nextPosition) {}
 
-    public record ClickSum(Burst burst, int clicks, long costMicros) {}
+    public record ClickSum(Burst burst, int clicks, long costMicros, int voidClicks) {
+        ClickSum plus(ClickSum other) {
+            return new ClickSum(
+                    burst, clicks + other.clicks, costMicros + other.costMicros, voidClicks + other.voidClicks);
+        }
+    }
 
     /**
      * The clicks of one source on one ad in one minute of event time.

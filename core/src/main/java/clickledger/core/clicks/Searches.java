@@ -12,6 +12,7 @@ import clickledger.core.ids.RowSearch;
 import clickledger.core.ids.RowSearch.Found;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.ids.VerdictRow;
+import clickledger.core.model.Attempt;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the {@link Search} requests, off the loop. */
@@ -39,13 +42,23 @@ record Searches(ReplicaContext context, ClickMachine machine, IdIndex ids) {
             case Search.SelectAttempts select -> run(select.filter(), rows -> attempts(rows, select));
             case Search.SelectClicks select -> run(select.filter(), rows -> clicks(rows, select));
             case Search.SelectBuckets select -> run(select.filter(), rows -> buckets(rows, select));
-            case Search.SumClicks sum -> run(sum.filter(), rows -> sums(rows, sum));
+            case Search.SumClicks sum ->
+                afterBarrier(sum.filter(), () -> {
+                    Predicate<Attempt> isVoid = sum.voidApart() ? machine.voidTest() : _ -> false;
+                    return rows -> sums(rows, sum, isVoid);
+                });
             case Search.SelectVerdicts select -> run(null, rows -> verdicts(rows, select));
             default -> null;
         };
     }
 
     private <T> CompletableFuture<T> run(@Nullable ClickFilter filter, Function<RowSearch, T> search) {
+        return afterBarrier(filter, () -> search);
+    }
+
+    /** Calls {@code prepare} on the loop, and the search that it gives off the loop. */
+    private <T> CompletableFuture<T> afterBarrier(
+            @Nullable ClickFilter filter, Supplier<Function<RowSearch, T>> prepare) {
         return context.readBarrier().thenCompose(_ -> {
             long oldestMs = machine.stampMs() - IdIndex.HISTORY_MS;
             if (filter != null
@@ -57,6 +70,7 @@ record Searches(ReplicaContext context, ClickMachine machine, IdIndex ids) {
                                 + "; older ones are in the exports of their periods");
             }
             RowSearch rows = ids.history().search();
+            Function<RowSearch, T> search = prepare.get();
             return context.loop().query(() -> search.apply(rows));
         });
     }
@@ -106,16 +120,16 @@ record Searches(ReplicaContext context, ClickMachine machine, IdIndex ids) {
                         || Arrays.binarySearch(buckets, Burst.of(row.attempt()).bucket()) >= 0);
     }
 
-    private static ClickSums sums(RowSearch rows, Search.SumClicks sum) {
+    private static ClickSums sums(RowSearch rows, Search.SumClicks sum, Predicate<Attempt> isVoid) {
         Found<StoredAttempt> found = rows.attempts(sum.filter(), sum.fromPosition(), sum.endPosition(), ROWS_A_STEP);
         Map<Burst, ClickSum> sums = new LinkedHashMap<>();
         for (StoredAttempt row : found.rows()) {
             if (isClickIn(sum.buckets(), row)) {
                 Burst burst = sum.buckets() != null ? Burst.of(row.attempt()) : Burst.ofMinute(row.attempt());
-                sums.merge(
-                        burst,
-                        new ClickSum(burst, 1, row.attempt().costMicros()),
-                        (one, other) -> new ClickSum(burst, one.clicks() + 1, one.costMicros() + other.costMicros()));
+                ClickSum one = isVoid.test(row.attempt())
+                        ? new ClickSum(burst, 0, 0, 1)
+                        : new ClickSum(burst, 1, row.attempt().costMicros(), 0);
+                sums.merge(burst, one, ClickSum::plus);
             }
         }
         return new ClickSums(List.copyOf(sums.values()), found.nextPosition());

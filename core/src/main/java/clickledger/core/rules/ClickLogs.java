@@ -65,16 +65,32 @@ record ClickLogs(ReplicaContext context, Runnable requireWanted) {
                         })));
     }
 
-    /** Gives partial sums as {@link Search.SumClicks} does. A key may come many times. */
+    /** Gives partial sums as {@link Search.SumClicks} does, of void clicks too. A key may come many times. */
     CompletableFuture<?> sum(
             ClickFilter filter, int @Nullable [] buckets, List<Long> from, List<Long> end, Consumer<ClickSum> into) {
+        return sum(filter, buckets, false, from, end, into);
+    }
+
+    /** The same from the start of the logs, with the clicks that are void now counted apart. */
+    CompletableFuture<?> sumWithVoidApart(
+            ClickFilter filter, int @Nullable [] buckets, List<Long> end, Consumer<ClickSum> into) {
+        return sum(filter, buckets, true, starts(), end, into);
+    }
+
+    private CompletableFuture<?> sum(
+            ClickFilter filter,
+            int @Nullable [] buckets,
+            boolean voidApart,
+            List<Long> from,
+            List<Long> end,
+            Consumer<ClickSum> into) {
         if (buckets != null && buckets.length == 0) {
             return CompletableFuture.completedFuture(Done.DONE);
         }
         return each(shard -> walk(
                 from.get(shard),
                 end.get(shard),
-                at -> ask(shard, new Search.SumClicks(filter, buckets, at, end.get(shard)))
+                at -> ask(shard, new Search.SumClicks(filter, buckets, voidApart, at, end.get(shard)))
                         .thenApply(part -> {
                             part.sums().forEach(into);
                             return part.nextPosition();

@@ -46,14 +46,13 @@ final class Previews {
         SortedMap<Integer, PeriodShare> periods = new TreeMap<>();
         Integer limit = terms.maxClicksPerMinute();
         CompletableFuture<?> summed = limit == null
-                ? logs.sum(terms.filter(), null, logs.starts(), end, sum -> add(periods, sum))
+                ? logs.sumWithVoidApart(terms.filter(), null, end, sum -> add(periods, sum))
                 : new BurstCounter(logs, limit)
                         .offenders(terms.filter(), logs.starts(), end)
                         .thenApply(Map::keySet)
-                        .thenCompose(bursts -> logs.sum(
+                        .thenCompose(bursts -> logs.sumWithVoidApart(
                                 BurstCounter.narrow(terms.filter(), bursts),
                                 BurstCounter.bucketsOf(bursts),
-                                logs.starts(),
                                 end,
                                 sum -> {
                                     if (bursts.contains(sum.burst())) {
@@ -67,8 +66,11 @@ final class Previews {
         int period = context.spec().calendar().periodOf(sum.burst().startMs());
         periods.merge(
                 period,
-                new PeriodShare(period, sum.clicks(), BigInteger.valueOf(sum.costMicros())),
+                new PeriodShare(period, sum.clicks(), BigInteger.valueOf(sum.costMicros()), sum.voidClicks()),
                 (one, other) -> new PeriodShare(
-                        period, one.clicks() + other.clicks(), one.costMicros().add(other.costMicros())));
+                        period,
+                        one.clicks() + other.clicks(),
+                        one.costMicros().add(other.costMicros()),
+                        one.alreadyVoid() + other.alreadyVoid()));
     }
 }

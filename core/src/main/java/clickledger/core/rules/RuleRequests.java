@@ -11,7 +11,10 @@ public final class RuleRequests {
 
     private RuleRequests() {}
 
-    /** A repeat with the same {@code key} gives the rule that the first made. */
+    /**
+     * A repeat with the same {@code key} gives the rule that the first made. So does one with the same terms by the same
+     * caller, unless that rule has failed or was retracted: a client can't know whether its first try took effect.
+     */
     public record Create(String key, RuleTerms terms, String by) implements Request<Rule> {}
 
     /** Stops the rule, and withdraws every void that it gave. */
@@ -30,5 +33,6 @@ public final class RuleRequests {
     /** By service period, oldest first. */
     public record Touched(List<PeriodShare> periods) {}
 
-    public record PeriodShare(int period, long clicks, BigInteger costMicros) {}
+    /** The matching clicks that are void already count only in {@code alreadyVoid}, since they would change no figure. */
+    public record PeriodShare(int period, long clicks, BigInteger costMicros, long alreadyVoid) {}
 }

@@ -126,7 +126,7 @@ public final class RuleTable implements Concern {
 
     private Rule create(Created entry) {
         for (Stored known : rules) {
-            if (known.key().equals(entry.key())) {
+            if (known.key().equals(entry.key()) || repeats(entry, known.rule())) {
                 return known.rule();
             }
         }
@@ -149,6 +149,13 @@ public final class RuleTable implements Concern {
         rules.add(new Stored(entry.key(), rule, new Work(0, pass, List.of(), List.of())));
         runIfUnfinished(rule);
         return rule;
+    }
+
+    private static boolean repeats(Created entry, Rule rule) {
+        return rule.terms().equals(entry.terms())
+                && rule.created().by().equals(entry.act().by())
+                && rule.retracted() == null
+                && rule.outcome().state() != State.FAILED;
     }
 
     private Rule retract(Retracted entry) {

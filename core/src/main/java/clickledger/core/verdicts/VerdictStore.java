@@ -25,7 +25,14 @@ public interface VerdictStore {
     /** What a checkpoint holds of the store. */
     record Flushed(byte[] state, List<FileRef> files) {}
 
+    /** Reads on any thread. It gives each id's value as it was when the reader was made, or a later one. */
+    interface Reader {
+        byte @Nullable [] get(String clickId);
+    }
+
     byte @Nullable [] get(String clickId);
+
+    Reader reader();
 
     /**
      * Replaces the id's value.

@@ -2,6 +2,7 @@ package clickledger.core.verdicts;
 
 import clickledger.core.clicks.ClickStory.StoredVerdict;
 import clickledger.core.clicks.ItemStatus;
+import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.Verdict;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,17 @@ public final class Verdicts {
     public Story story(String clickId, long stampMs) {
         VerdictHistory history = load(clickId, stampMs);
         return new Story(List.copyOf(history.told), List.copyOf(history.standing.keySet()));
+    }
+
+    /** Tells on any thread whether a click is void now. */
+    public Predicate<Attempt> voidTest(long stampMs) {
+        VerdictStore.Reader reader = store.reader();
+        return click -> {
+            byte[] stored = reader.get(click.clickId());
+            return stored != null
+                    && HistoryCodec.decode(click.clickId(), stored, stampMs).standing.keySet().stream()
+                            .anyMatch(charge -> charge.eventTimeMs() == click.eventTimeMs());
+        };
     }
 
     private void addClick(AttemptColumns rows, int row, long stampMs) {

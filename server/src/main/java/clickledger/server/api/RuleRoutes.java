@@ -87,7 +87,8 @@ final class RuleRoutes {
 
     record RuleCursor(long belowId) {}
 
-    record Preview(long clicks, BigInteger costMicros, List<PreviewedPeriod> periods) {}
+    /** {@code alreadyVoid} counts the matching clicks that the other figures leave out. */
+    record Preview(long clicks, BigInteger costMicros, long alreadyVoid, List<PreviewedPeriod> periods) {}
 
     /** What belongs to a sealed period is credited on a later invoice. */
     record PreviewedPeriod(LocalDate period, long clicks, BigInteger costMicros, boolean sealed) {}
@@ -135,7 +136,9 @@ final class RuleRoutes {
         return new Preview(
                 shares.stream().mapToLong(PeriodShare::clicks).sum(),
                 shares.stream().map(PeriodShare::costMicros).reduce(BigInteger.ZERO, BigInteger::add),
+                shares.stream().mapToLong(PeriodShare::alreadyVoid).sum(),
                 shares.stream()
+                        .filter(share -> share.clicks() > 0)
                         .map(share -> new PreviewedPeriod(
                                 LocalDate.ofEpochDay(share.period()),
                                 share.clicks(),

@@ -12,13 +12,14 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,9 @@ public final class RunVerdictStore implements VerdictStore {
 
     private static final class Generation {
         final long number;
-        final Map<String, Item> items = new HashMap<>();
+        /** Readers look into it from other threads. */
+        final Map<String, Item> items = new ConcurrentHashMap<>();
+
         long oldestMs;
         long newestMs;
         long bytes;
@@ -69,6 +72,17 @@ public final class RunVerdictStore implements VerdictStore {
 
     @Override
     public byte @Nullable [] get(String clickId) {
+        return get(clickId, generations, runs);
+    }
+
+    @Override
+    public Reader reader() {
+        List<Generation> heldGenerations = List.copyOf(generations);
+        List<Run> heldRuns = List.copyOf(runs);
+        return clickId -> get(clickId, heldGenerations, heldRuns);
+    }
+
+    private byte @Nullable [] get(String clickId, SequencedCollection<Generation> generations, List<Run> runs) {
         for (Generation generation : generations.reversed()) {
             Item item = generation.items.get(clickId);
             if (item != null) {
