@@ -69,7 +69,7 @@ async function preview(criteria) {
         "warn",
         "Sealed invoices don't change. Their clicks are credited on a later invoice, as prior-period lines.",
       ),
-    table(columns, touched.periods, "There is no click to void so far. The rule would still catch those that arrive later."),
+    table(columns, touched.periods, "No click to void so far. The rule would still catch those that arrive later."),
     action("Apply this rule", () => apply(criteria, touched), "danger"),
   ];
 }

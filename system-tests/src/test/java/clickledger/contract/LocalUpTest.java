@@ -2,6 +2,7 @@ package clickledger.contract;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.support.Command;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
