@@ -92,9 +92,10 @@ public final class ManualCluster implements AutoCloseable {
                         status -> status.path("state").asString().equals("sealed"));
     }
 
-    /** Sends items that must all be confirmed. */
+    /** Sends items that must all be confirmed, and sends them again while the cluster asks for that. */
     public JsonNode store(String path, List<Map<String, Object>> items) {
-        Api.Answer answer = node(1).post(path, items);
+        Api.Answer answer =
+                eventually().until(() -> node(1).post(path, items), it -> it.status() != 429 && it.status() != 503);
         assertThat(answer.status()).as(answer.text()).isEqualTo(200);
         return answer.json();
     }
