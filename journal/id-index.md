@@ -56,6 +56,21 @@ Later, a table under 256 MiB was allowed to grow in steps of 4; see [click-path-
 
 ## Results, and the miss
 
+From [`IdIndexBenchmark`](../docs/internals/id-index.md#measuring), on a 32-core AMD EPYC VM that was busy with other work, with the
+files in the page cache:
+
+| run | CPU an attempt | table, B/id | disk in the horizon, B/click | restart |
+|---|---|---|---|---|
+| 200 million UUIDs, two runs | 810–1,020 ns | 3.7–3.9 | 39.4 | 7.2–7.6 s |
+| steady expiry, `-Dids=160000000 -DhorizonIds=40000000` | 720–860 ns | 4.0–4.1 | 40.0 | 1.2 s |
+| a quarter of the memory, `-Dids=40000000 -DbudgetMb=40` | 5,900 ns | 0.9–1.1 | 39.4 | 1.9 s |
+| `-Dids=40000000 -Dshape=SEQUENTIAL` | 800–820 ns | 3.8–4.1 | 30.8 | 1.2 s |
+| 128 characters, `-Dids=8000000 -Dshape=LONG` | 1,100–2,000 ns | 3.8–4.1 | 156 | 0.3 s |
+| one id, `-Dids=20000000 -Dshape=SAME` | 960–1,050 ns | 0 | 43.4 an attempt | 0.1 s |
+
+Past the horizon a click takes 6.4 bytes. A retry that must be read from files takes 11 to 15 µs. At 200 million ids, 99.9% of
+batches took at most 11 ms; the longest took 210 ms in the first quarter of a run, and 30 ms after.
+
 Memory (3.7–4.1 bytes an id in the table, and 0.13 in directories), disk (39.4 and 6.4) and restart (7.2–7.6 s) are at or near their
 targets. **Time is not: 810–1,020 ns an attempt at 200 million ids, against 150.** The machine's load average was 40 to 65 on 32
 cores. At a load of 10 to 18, and up to 100 million ids, it was 530–890 ns, and the trial program took 220. We never had a quiet machine.
