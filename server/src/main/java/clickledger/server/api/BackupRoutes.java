@@ -4,6 +4,7 @@ import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.backup.Gap;
 import clickledger.core.io.Wire;
 import clickledger.core.outbox.HoldBatches;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
@@ -86,9 +87,9 @@ final class BackupRoutes {
         if (seconds == null || seconds < 0 || seconds > MAX_HOLD_SECONDS) {
             throw Problem.invalid("seconds must be from 0 to " + MAX_HOLD_SECONDS);
         }
-        return CompletableFuture.allOf(node.spec().shards(ShardId.Kind.CLICK).stream()
-                        .map(shard -> node.ask(shard, new HoldBatches(seconds * 1000)))
-                        .toArray(CompletableFuture<?>[]::new))
+        return Futures.each(
+                        node.spec().shards(ShardId.Kind.CLICK),
+                        shard -> node.ask(shard, new HoldBatches(seconds * 1000)))
                 .thenApply(_ -> hold);
     }
 

@@ -1,7 +1,6 @@
 package clickledger.server.api;
 
 import clickledger.core.ledger.CountReads;
-import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.Id;
 import clickledger.server.http.Route;
@@ -79,10 +78,7 @@ final class CountRoutes {
     }
 
     private static Route.Builder dashboard(String path, String summary) {
-        return Route.get(path, summary)
-                .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
-                .query(LedgerQueries.FROM, LedgerQueries.TO, LedgerQueries.AS_OF)
-                .paged();
+        return LedgerQueries.dashboard(path, summary).paged();
     }
 
     private CompletableFuture<Counts> counts(Call call, @Nullable Long adId) {

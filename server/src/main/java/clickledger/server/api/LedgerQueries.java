@@ -3,9 +3,11 @@ package clickledger.server.api;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.TimeRange;
+import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
+import clickledger.server.http.Route;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,13 @@ public final class LedgerQueries {
             Parameter.optional("as_of", "Show the figures as they stood at this earlier watermark.");
 
     private LedgerQueries() {}
+
+    /** A route of the dashboard, in JSON or as a download: the same callers may ask both for the same range. */
+    public static Route.Builder dashboard(String path, String summary) {
+        return Route.get(path, summary)
+                .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
+                .query(FROM, TO, AS_OF);
+    }
 
     public static CountReads.ReadCounts counts(Call call, @Nullable Long adId, Page page) {
         return new CountReads.ReadCounts(

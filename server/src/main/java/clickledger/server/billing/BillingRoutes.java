@@ -2,6 +2,7 @@ package clickledger.server.billing;
 
 import clickledger.core.ledger.Page;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Futures;
 import clickledger.core.tokens.Role;
 import clickledger.server.api.InvoiceRoutes.Invoice;
 import clickledger.server.api.NodeServices;
@@ -16,7 +17,6 @@ import clickledger.server.http.Route;
 import clickledger.server.http.Values;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -95,15 +95,17 @@ public final class BillingRoutes {
         if (newest < node.spec().firstPeriod()) {
             return CompletableFuture.completedFuture(new AdvertiserInvoices(found, null));
         }
-        List<CompletableFuture<Optional<Invoice>>> reads = IntStream.iterate(
+        List<Integer> periods = IntStream.iterate(
                         newest, period -> period >= node.spec().firstPeriod(), period -> period - 1)
                 .limit(PERIODS_AT_ONCE)
-                .mapToObj(period -> seals.of(period).thenCompose(seal -> SealedInvoices.find(node, seal, advertiserId)))
+                .boxed()
                 .toList();
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> {
-                    reads.forEach(read -> read.resultNow().ifPresent(found::add));
-                    return collect(advertiserId, newest - reads.size(), limit, found);
+        return Futures.each(
+                        periods,
+                        period -> seals.of(period).thenCompose(seal -> SealedInvoices.find(node, seal, advertiserId)))
+                .thenCompose(invoices -> {
+                    invoices.forEach(invoice -> invoice.ifPresent(found::add));
+                    return collect(advertiserId, newest - periods.size(), limit, found);
                 });
     }
 }

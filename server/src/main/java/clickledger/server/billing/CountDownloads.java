@@ -3,7 +3,6 @@ package clickledger.server.billing;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Page;
-import clickledger.core.tokens.Role;
 import clickledger.server.api.LedgerQueries;
 import clickledger.server.api.NodeServices;
 import clickledger.server.http.Call;
@@ -28,20 +27,14 @@ public final class CountDownloads {
 
     public List<Route> routes() {
         return List.of(
-                download("/v1/advertisers/{advertiser}/ads/{ad}/counts.csv", "One ad's counts, as CSV")
+                LedgerQueries.dashboard("/v1/advertisers/{advertiser}/ads/{ad}/counts.csv", "One ad's counts, as CSV")
                         .query(LedgerQueries.STEP)
                         .to(Csv.CONTENT_TYPE, call -> counts(call, call.id("ad"))),
-                download("/v1/advertisers/{advertiser}/counts.csv", "An advertiser's counts, as CSV")
+                LedgerQueries.dashboard("/v1/advertisers/{advertiser}/counts.csv", "An advertiser's counts, as CSV")
                         .query(LedgerQueries.STEP)
                         .to(Csv.CONTENT_TYPE, call -> counts(call, null)),
-                download("/v1/advertisers/{advertiser}/ads.csv", "An advertiser's ads by cost, as CSV")
+                LedgerQueries.dashboard("/v1/advertisers/{advertiser}/ads.csv", "An advertiser's ads by cost, as CSV")
                         .to(Csv.CONTENT_TYPE, this::ads));
-    }
-
-    private static Route.Builder download(String path, String summary) {
-        return Route.get(path, summary)
-                .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
-                .query(LedgerQueries.FROM, LedgerQueries.TO, LedgerQueries.AS_OF);
     }
 
     private CompletableFuture<Reply> counts(Call call, @Nullable Long adId) {

@@ -5,6 +5,7 @@ import clickledger.core.clicks.ChangeReads;
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.model.Attempt;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
 import clickledger.server.api.InvoiceRoutes.Invoice;
 import clickledger.server.api.LedgerRoutes.Entry;
@@ -43,18 +44,13 @@ record ClickTrail(NodeServices node, Seals seals, Caller caller) {
                 .thenCompose(found -> seals.oldestUnsealed(NodeServices.READ_TIMEOUT_MS)
                         .thenCompose(open -> {
                             Attempt click = found.changes().getFirst().click();
-                            List<CompletableFuture<BilledChange>> changes = found.changes().stream()
-                                    .map(change -> billed(change, shard, open.period()))
-                                    .toList();
-                            return CompletableFuture.allOf(changes.toArray(CompletableFuture<?>[]::new))
-                                    .thenApply(_ -> new ExplainedClick(
+                            return Futures.each(found.changes(), change -> billed(change, shard, open.period()))
+                                    .thenApply(changes -> new ExplainedClick(
                                             clickId,
                                             new Id(click.advertiserId()),
                                             new Id(click.adId()),
                                             Instant.ofEpochMilli(ClickRules.windowStartMs(click.eventTimeMs())),
-                                            changes.stream()
-                                                    .map(CompletableFuture::resultNow)
-                                                    .toList()));
+                                            changes));
                         }));
     }
 

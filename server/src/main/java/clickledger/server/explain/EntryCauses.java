@@ -8,6 +8,7 @@ import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Publish;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
 import clickledger.server.api.LedgerRoutes.Entry;
 import clickledger.server.api.NodeServices;
@@ -69,13 +70,10 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Publish 
     }
 
     CompletableFuture<ExplainedEntry> page(CauseCursor from, int limit) {
-        List<CompletableFuture<Causes>> reads = IntStream.range(
-                        0, publish.sources().size())
-                .mapToObj(shard -> read(shard, from, limit + 1))
-                .toList();
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenApplyAsync(_ ->
-                        join(reads.stream().map(CompletableFuture::resultNow).toList(), limit));
+        List<Integer> shards =
+                IntStream.range(0, publish.sources().size()).boxed().toList();
+        return Futures.each(shards, shard -> read(shard, from, limit + 1))
+                .thenApplyAsync(causes -> join(causes, limit));
     }
 
     private CompletableFuture<Causes> read(int shard, CauseCursor from, int limit) {
