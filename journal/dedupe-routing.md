@@ -29,7 +29,7 @@ Validity and the horizon are judged by the entry's stamp. A duplicate renews the
 first reading of the rules hid: a chain of changed retries keeps an id known for days after its click has left the index, and
 a void with no `event_time` must still find that click. So a duplicate carries its click's fields forward.
 
-Under heavy load followers copy the leader's result instead; see [click-path-speed.md](click-path-speed.md).
+Letting only the leader decide was tried; see [click-path-speed.md](click-path-speed.md).
 
 ## How it is checked
 

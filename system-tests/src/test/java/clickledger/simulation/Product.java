@@ -6,7 +6,6 @@ import clickledger.core.control.ControlReplica;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
 import clickledger.core.replica.Replica;
-import clickledger.core.replica.ReplicaContext;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.runs.PackedRunStore;
@@ -28,22 +27,15 @@ final class Product {
     static Replica.Factory replicas(ArchiveFormat archive) {
         Replica.Factory ledger = LedgerReplica.factory(PackedRunStore::new, LedgerLimits.TINY);
         return (context, checkpoint) -> switch (context.shard().kind()) {
-            case CLICK -> clicks(context, archive).open(context, checkpoint);
+            case CLICK -> clicks(context.node(), archive).open(context, checkpoint);
             case LEDGER -> ledger.open(context, checkpoint);
             case CONTROL -> new ControlReplica(context, checkpoint);
         };
     }
 
-    private static Replica.Factory clicks(ReplicaContext context, ArchiveFormat archive) {
-        long idBytes = ID_MEMORY_BYTES[context.node() % ID_MEMORY_BYTES.length];
-        // In one cluster of three, followers take the shortcut at any load.
-        long shortcutBytesPerSecond =
-                context.spec().hashKey() % 3 == 0 ? 0 : ClickShard.DEFAULT_SHORTCUT_BYTES_PER_SECOND;
+    private static Replica.Factory clicks(int node, ArchiveFormat archive) {
+        long idBytes = ID_MEMORY_BYTES[node % ID_MEMORY_BYTES.length];
         return new ClickShard.Builder(
-                SegmentedIdIndex.factory(idBytes),
-                RunVerdictStore::open,
-                archive,
-                MAX_OUTBOX_BYTES,
-                shortcutBytesPerSecond);
+                SegmentedIdIndex.factory(idBytes), RunVerdictStore::open, archive, MAX_OUTBOX_BYTES);
     }
 }

@@ -9,7 +9,6 @@ import clickledger.core.io.Wire;
 import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Loop;
-import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.verdicts.VerdictStore;
 import java.util.List;
@@ -41,8 +40,6 @@ final class Checkpointer {
     private @Nullable Capture waiting;
     private boolean saving;
     private long lastTookMs;
-    private long capturedIndex = -1;
-    private @Nullable Checkpoint saved;
 
     Checkpointer(ReplicaContext context, IdIndex ids, VerdictStore verdicts, Outbox outbox, Archive archive) {
         this.context = context;
@@ -55,26 +52,8 @@ final class Checkpointer {
 
     /** Captures the shard as it is after the entry at {@code index}. */
     void capture(long index, ClickMachine.State machine) {
-        capturedIndex = index;
         waiting = new Capture(index, machine, ids.checkpoint(), verdicts.freeze(), archive.state(), archive.files());
         saveNext();
-    }
-
-    long capturedIndex() {
-        return capturedIndex;
-    }
-
-    boolean isSaving() {
-        return saving;
-    }
-
-    CompletableFuture<ReadSaved.Saved> saved(ReadSaved read) {
-        Checkpoint latest = saved;
-        return latest == null || latest.index() <= read.afterIndex()
-                ? CompletableFuture.failedFuture(
-                        new Refusal(Refusal.Code.NOT_FOUND, "there is no later checkpoint yet"))
-                : CompletableFuture.completedFuture(
-                        new ReadSaved.Saved(context.node(), latest.index(), latest.state()));
     }
 
     long lastTookMs() {
@@ -119,9 +98,8 @@ final class Checkpointer {
                 .flatMap(List::stream)
                 .toList();
         return loop.background(() -> new Checkpoint(capture.index(), Wire.encode(state), files))
-                .thenCompose(checkpoint -> context.save(checkpoint).thenApply(_ -> checkpoint))
-                .thenAccept(checkpoint -> {
-                    saved = checkpoint;
+                .thenCompose(context::save)
+                .thenRun(() -> {
                     ids.checkpointSaved(savedIds);
                     verdicts.deleteObsolete(flushed.files());
                     outbox.deleteObsolete(savedOutbox);

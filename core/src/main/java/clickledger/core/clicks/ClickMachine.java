@@ -43,20 +43,19 @@ final class ClickMachine {
         }
     }
 
-    private final ClusterSpec spec;
     private final IdIndex ids;
     private final VerdictStore verdictStore;
     private final Consumer<List<DeltaBatch>> onBatch;
     private final Consumer<RawSegment> onSegment;
     private final int maxTicks;
+    private final HeavyHitters heavyHitters;
+    private final OpenBatch batch;
+    private final Tally tally;
+    private final Changes changes;
+    private final Verdicts verdicts;
     private final AttemptColumns rows = new AttemptColumns();
     private final ByteWriter statuses = new ByteWriter(64);
 
-    private HeavyHitters heavyHitters;
-    private OpenBatch batch;
-    private Tally tally;
-    private Changes changes;
-    private Verdicts verdicts;
     private long batches;
     private long position;
     private long batchStartPosition;
@@ -71,17 +70,11 @@ final class ClickMachine {
             VerdictStore verdictStore,
             Consumer<List<DeltaBatch>> onBatch,
             Consumer<RawSegment> onSegment) {
-        this.spec = spec;
         this.ids = ids;
         this.verdictStore = verdictStore;
         this.onBatch = onBatch;
         this.onSegment = onSegment;
         maxTicks = Math.min(MAX_TICKS_BETWEEN_CHECKPOINTS, spec.segmentRows());
-        continueFrom(state);
-    }
-
-    /** Takes a settled state. The id index and the verdict store must be at that state already. */
-    void continueFrom(State state) {
         heavyHitters = new HeavyHitters(state.heavyHitters());
         batch = new OpenBatch(
                 spec, heavyHitters, state.counters().salted(), state.counters().deltaRows());

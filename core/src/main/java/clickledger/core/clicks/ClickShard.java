@@ -20,31 +20,19 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of a click shard. It routes entries to the {@link ClickState}, or past it by the {@link Shortcut}, and
- * requests to the {@link Leader} and the readers.
+ * One replica of a click shard. It routes entries to the {@link ClickState}, and requests
+ * to the {@link Leader} and the readers.
  */
 public final class ClickShard implements Replica {
     /** About 300 million clicks of cold ads. */
     public static final long DEFAULT_MAX_OUTBOX_BYTES = 4L << 30;
 
-    /** About 120,000 attempts a second in one shard. Below that, a quick failover is worth more than the CPU. */
-    public static final long DEFAULT_SHORTCUT_BYTES_PER_SECOND = 5 << 20;
-
-    /** What a follower's {@link #apply} gives for an entry that it holds back. */
-    public record HeldBack() {}
-
     /**
      * Builds click replicas on the given storage.
      *
      * @param maxOutboxBytes how much may wait for ledger shards before the shard refuses writes
-     * @param shortcutBytesPerSecond how fast the log must grow for followers to take the {@link Shortcut}
      */
-    public record Builder(
-            IdIndex.Factory ids,
-            VerdictStore.Opener verdicts,
-            ArchiveFormat archive,
-            long maxOutboxBytes,
-            long shortcutBytesPerSecond)
+    public record Builder(IdIndex.Factory ids, VerdictStore.Opener verdicts, ArchiveFormat archive, long maxOutboxBytes)
             implements Factory {
         @Override
         public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
@@ -63,20 +51,18 @@ public final class ClickShard implements Replica {
 
     private final ReplicaContext context;
     private final ClickState state;
-    private final Shortcut shortcut;
     private final Leader leader;
     private final Stories stories;
     private final Searches searches;
     private final Explainer explainer;
 
     public static Factory factory(IdIndex.Factory ids, VerdictStore.Opener verdicts, ArchiveFormat archive) {
-        return new Builder(ids, verdicts, archive, DEFAULT_MAX_OUTBOX_BYTES, DEFAULT_SHORTCUT_BYTES_PER_SECOND);
+        return new Builder(ids, verdicts, archive, DEFAULT_MAX_OUTBOX_BYTES);
     }
 
     private ClickShard(ReplicaContext context, Builder parts, SavedShard saved) {
         this.context = context;
         state = new ClickState(context, parts, saved);
-        shortcut = new Shortcut(context, state, parts.shortcutBytesPerSecond());
         OldClicks oldClicks = new OldClicks(state.ids, context.loop());
         leader = new Leader(context, state.machine, oldClicks, state.outbox, state.archive, parts.maxOutboxBytes());
         stories = new Stories(context, state.machine, state.ids);
@@ -86,22 +72,11 @@ public final class ClickShard implements Replica {
 
     @Override
     public Object apply(long index, byte[] bytes) {
-        LogEntry entry = new LogEntry(bytes);
-        if (shortcut.hold(index, entry)) {
-            return new HeldBack();
-        }
-        Object result = state.apply(index, entry);
-        if (state.checkpointer.capturedIndex() == index && !leader.isLeading()) {
-            shortcut.enterIfBusy(index);
-        }
-        return result;
+        return state.apply(index, new LogEntry(bytes));
     }
 
     @Override
     public void leadershipChanged(boolean leading) {
-        if (leading) {
-            shortcut.leave();
-        }
         leader.lead(leading);
         state.outbox.lead(leading);
         state.archive.leadershipChanged(leading);
@@ -118,7 +93,6 @@ public final class ClickShard implements Replica {
             case ChangeReads.ReadChanges read -> explainer.changes(read);
             case ReadClickStatus _ -> CompletableFuture.completedFuture(status());
             case SaveCheckpoint _ -> context.propose(LogEntry.checkpoint().bytes());
-            case ReadSaved read -> state.checkpointer.saved(read);
             case HoldBatches hold -> state.outbox.hold(hold);
             default -> Objects.requireNonNullElseGet(searches.handle(request), () -> state.archive.handle(request));
         };
@@ -145,7 +119,6 @@ public final class ClickShard implements Replica {
                 leader.refusedItems(),
                 state.checkpointer.lastTookMs(),
                 state.archive.unlistedSegments(),
-                leader.refusing(),
-                shortcut.adoptedCheckpoints());
+                leader.refusing());
     }
 }

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param lastCheckpointMs how long this replica's latest checkpoint took, files included
  * @param unarchivedSegments rolled segments whose Parquet files are not on a majority yet
  * @param refusing why it would refuse clicks now, in words that follow the shard's name
- * @param adoptedCheckpoints how often this replica, since it started, copied the leader's result rather than apply
  */
 public record ClickShardStatus(
         boolean leading,
@@ -28,8 +27,7 @@ public record ClickShardStatus(
         long refusedItems,
         long lastCheckpointMs,
         long unarchivedSegments,
-        @Nullable String refusing,
-        long adoptedCheckpoints) {
+        @Nullable String refusing) {
 
     /**
      * Totals since the cluster was created, the same on every replica.

@@ -82,12 +82,6 @@ public interface IdIndex extends AutoCloseable {
     /** Deletes the files that only checkpoints before this one, which is now durable, had named. */
     void checkpointSaved(IdCheckpoint checkpoint);
 
-    /** The files of the segments that another replica's later {@link IdCheckpoint#state} has, and this index hasn't. */
-    List<FileRef> lacking(byte[] state);
-
-    /** Appends those segments, as if their rows had been appended and rolled. The open segment must be empty. */
-    List<SegmentInfo> adopt(byte[] state);
-
     /** A view of everything stored so far, the open segment included. It is cheap to take. */
     IdHistory history();
 

@@ -27,7 +27,7 @@ final class Lane {
 
     private final ReplicaContext context;
     private final int ledgerShard;
-    private final ArrayDeque<SpillFile> spilled = new ArrayDeque<>();
+    private final ArrayDeque<SpillFile> spilled;
     private final ArrayDeque<DeltaBatch> recent = new ArrayDeque<>();
     private long delivered;
     private long bytes;
@@ -38,16 +38,8 @@ final class Lane {
     Lane(ReplicaContext context, int ledgerShard, State state) {
         this.context = context;
         this.ledgerShard = ledgerShard;
-        adopt(state);
-    }
-
-    void adopt(State state) {
         delivered = state.delivered();
-        spilled.clear();
-        recent.clear();
-        loaded = List.of();
-        bytes = 0;
-        spilled.addAll(state.spilled());
+        spilled = new ArrayDeque<>(state.spilled());
         spilled.forEach(file -> bytes += file.file().sizeBytes());
         state.inline().forEach(this::add);
     }
@@ -67,10 +59,6 @@ final class Lane {
         if (spilled.isEmpty()) {
             loaded = List.of();
         }
-    }
-
-    List<FileRef> files() {
-        return spilled.stream().map(SpillFile::file).toList();
     }
 
     long delivered() {

@@ -92,20 +92,6 @@ public final class Outbox {
         return couriers.stream().mapToLong(Courier::acknowledged).min().orElseThrow();
     }
 
-    /** The files of another replica's state that this outbox doesn't hold. */
-    public List<FileRef> lacking(State other) {
-        Set<FileRef> held =
-                lanes.stream().flatMap(lane -> lane.files().stream()).collect(Collectors.toSet());
-        return other.files().stream().filter(file -> !held.contains(file)).toList();
-    }
-
-    /** Takes a later state, whose files are here, in place of its own. Not during a save. */
-    public void adopt(State later) {
-        for (int i = 0; i < lanes.size(); i++) {
-            lanes.get(i).adopt(later.lanes().get(i));
-        }
-    }
-
     /** Writes what still waits of the batches up to {@code lastBatch}. One save at a time. */
     public CompletableFuture<State> save(long lastBatch) {
         List<CompletableFuture<Lane.State>> saves =

@@ -57,15 +57,6 @@ public interface VerdictStore {
     /** Writes the content that was frozen as {@code generation}. One flush at a time, in the order of the freezes. */
     CompletableFuture<Flushed> flush(long generation, long stampMs);
 
-    /** Whether files are being written besides those of a flush. */
-    boolean isMerging();
-
-    /** The files of another replica's {@link Flushed#state} that this store doesn't hold. */
-    List<FileRef> lacking(byte[] state);
-
-    /** Takes a later state, whose files are here, in place of its own. All must be flushed, and nothing merging. */
-    void adopt(byte[] state, long stampMs);
-
     /** Deletes the files that are neither in use nor named by the checkpoint that was just saved. */
     void deleteObsolete(List<FileRef> checkpointFiles);
 }

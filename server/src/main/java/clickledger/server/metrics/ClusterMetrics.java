@@ -113,11 +113,6 @@ final class ClusterMetrics {
         samples.counter("shard_reinstated_clicks", "Void clicks that count again.", shard, counted.reinstated());
         samples.counter("shard_delta_rows", "Rows sent to ledger shards.", shard, counted.deltaRows());
         samples.counter("shard_refused_items", "Items refused as overloaded.", shard, status.refusedItems());
-        samples.counter(
-                "shard_adopted_checkpoints",
-                "Copied from the leader under heavy load.",
-                shard,
-                status.adoptedCheckpoints());
         samples.gauge("shard_stamp_timestamp_seconds", "The latest stamp.", shard, seconds(status.stampMs()));
         samples.gauge(
                 "shard_hot_ads",

@@ -51,7 +51,7 @@ class HealthTest {
 
     private static ClickShardStatus click(long stampMs, String refusing, ClickShardStatus.HotAd... hot) {
         ClickShardStatus.Counters counters = new ClickShardStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
-        return new ClickShardStatus(true, stampMs, counters, List.of(hot), 0, 0, 0, 0, 0, 0, 0, refusing, 0);
+        return new ClickShardStatus(true, stampMs, counters, List.of(hot), 0, 0, 0, 0, 0, 0, 0, refusing);
     }
 
     private static CountReads.Status ledger(long lagMs, long secondSourceLagMs) {

@@ -3,7 +3,6 @@ package clickledger.storage.ids;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +101,7 @@ final class FingerprintTable {
             try {
                 part.spilled.search(hash, part.spillEnd, into);
             } catch (DamagedFileException damage) {
-                rebuild(part, 0);
+                rebuild(part);
                 search(hash, into);
             }
         }
@@ -119,19 +118,14 @@ final class FingerprintTable {
         if (segmentsBack > 0) {
             part.table.remove(hash, open - segmentsBack);
         }
-        if (makeRoom(part, 1)) {
-            part.table.add(hash, open);
-        }
-    }
-
-    /** Notes all ids of the newest rolled segment, which were never in the open one. They come in the order of hashes. */
-    void addRolled(Segment segment) {
-        for (Part part : Arrays.stream(parts).distinct().toList()) {
-            if (makeRoom(part, 1 + (segment.newIds() >> part.range.depth()))) {
-                segment.visitIds(
-                        part.range, new Filler(part.table, segment.info().number()));
+        if (part.table.size() >= part.capacity || part.table.groupsThrough(open) > Line.TAGS) {
+            sweep(part);
+            if (isOver(part, SWEPT_LOAD) || part.table.groupsThrough(open) > CROWDED_GROUPS) {
+                rebuild(part);
+                return;
             }
         }
+        part.table.add(hash, open);
     }
 
     /** Looks after the next part in turn, so that expiry frees memory and tags without work on all parts at once. */
@@ -147,7 +141,7 @@ final class FingerprintTable {
         boolean sparse = part.spilled == null && part.table.lines() > 4 * MIN_LINES && !isOver(part, part.leastLoad);
         boolean coarse = part.table.groupBits() > groupBits(segments.firstLive(), open) + 1;
         if (sparse || coarse || live > CROWDED_GROUPS) {
-            rebuild(part, 0);
+            rebuild(part);
         }
     }
 
@@ -161,21 +155,6 @@ final class FingerprintTable {
                 part.table.free();
             }
         }
-    }
-
-    /** False if the part had to be built again, and so has the new ids already. */
-    private boolean makeRoom(Part part, int newIds) {
-        long open = segments.open().number();
-        if (part.table.size() + newIds <= part.capacity && part.table.groupsThrough(open) <= Line.TAGS) {
-            return true;
-        }
-        sweep(part);
-        if (part.table.size() + newIds > entries(part.table.lines(), SWEPT_LOAD)
-                || part.table.groupsThrough(open) > CROWDED_GROUPS) {
-            rebuild(part, newIds);
-            return false;
-        }
-        return true;
     }
 
     private Part partOf(long hash) {
@@ -194,13 +173,13 @@ final class FingerprintTable {
         return part.spillEnd <= segments.firstLive();
     }
 
-    private void rebuild(Part part, int newIds) {
+    private void rebuild(Part part) {
         memoryBytes -= part.table.memoryBytes();
         part.table.free();
         if (part.spilled != null) {
             part.spilled.deleteSpill();
         }
-        build(part.range, part.ids() + newIds);
+        build(part.range, part.ids());
     }
 
     private void build(HashRange range, long expectedIds) {

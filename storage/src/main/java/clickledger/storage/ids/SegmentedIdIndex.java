@@ -8,7 +8,6 @@ import clickledger.core.ids.IdHistory;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.SegmentInfo;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptColumns;
@@ -18,7 +17,6 @@ import clickledger.core.model.Verdict;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,24 +171,6 @@ public final class SegmentedIdIndex implements IdIndex {
     @Override
     public void checkpointSaved(IdCheckpoint checkpoint) {
         segments.saved(IndexState.bordersOf(checkpoint.state()));
-    }
-
-    @Override
-    public List<FileRef> lacking(byte[] state) {
-        return segments.after(state).stream()
-                .map(Segment::write)
-                .flatMap(files -> Stream.of(files.rows(), files.locator()))
-                .toList();
-    }
-
-    @Override
-    public List<SegmentInfo> adopt(byte[] state) {
-        List<Segment> later = segments.after(state);
-        for (Segment segment : later) {
-            segments.adopt(segment);
-            table.addRolled(segment);
-        }
-        return later.stream().map(Segment::info).toList();
     }
 
     @Override

@@ -3,7 +3,6 @@ package clickledger.storage.ids;
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.IdIndex;
-import clickledger.core.ids.SegmentInfo;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import java.util.ArrayList;
@@ -85,32 +84,16 @@ final class Segments {
 
     Segment roll() {
         Segment segment = new Segment(store, open);
-        append(segment);
+        List<Segment> longer = new ArrayList<>(rolled.size() + 1);
+        longer.addAll(rolled);
+        longer.add(segment);
+        rolled = Collections.unmodifiableList(longer);
         open = open.next();
         if (open.number() - MAX_UNWRITTEN > firstBuffered) {
             get(open.number() - MAX_UNWRITTEN - 1).write();
         }
         dropBuffers();
         return segment;
-    }
-
-    /** The segments of another replica's state from the open one's number on. Which files they keep is decided here. */
-    List<Segment> after(byte[] state) {
-        return IndexState.decode(state, store).segments().stream()
-                .filter(segment -> segment.info().number() >= open.number())
-                .map(segment -> new Segment(store, segment.info(), segment.newIds(), segment.write()))
-                .toList();
-    }
-
-    /** Takes a segment that was written elsewhere in place of the open one. */
-    void adopt(Segment segment) {
-        SegmentInfo info = segment.info();
-        if (open.rows() > 0 || info.number() != open.number() || info.firstPosition() != open.nextPosition()) {
-            throw new IllegalStateException(info + " can't take the place of " + open.info());
-        }
-        append(segment);
-        open = new SegmentBuffer(info.number() + 1, info.endPosition());
-        dropBuffers();
     }
 
     void expire(long stampMs) {
@@ -152,13 +135,6 @@ final class Segments {
             bytes += get(number).memoryBytes();
         }
         return bytes;
-    }
-
-    private void append(Segment segment) {
-        List<Segment> longer = new ArrayList<>(rolled.size() + 1);
-        longer.addAll(rolled);
-        longer.add(segment);
-        rolled = Collections.unmodifiableList(longer);
     }
 
     private void dropBuffers() {

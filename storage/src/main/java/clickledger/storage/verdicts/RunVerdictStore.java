@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +47,7 @@ public final class RunVerdictStore implements VerdictStore {
     private final FileStore files;
     private final Loop loop;
     private final Hasher64 hasher;
-    private WaitingIds waiting = new WaitingIds();
+    private final WaitingIds waiting = new WaitingIds();
 
     /** Oldest first. The last is open, and the others are frozen. */
     private final ArrayDeque<Generation> generations = new ArrayDeque<>();
@@ -67,7 +66,14 @@ public final class RunVerdictStore implements VerdictStore {
         this.files = files;
         this.loop = loop;
         hasher = Hashing.komihash5_0(hashKey);
-        load(stored == null ? new State(0, List.of()) : Wire.decode(stored, State.class), stampMs);
+        State state = stored == null ? new State(0, List.of()) : Wire.decode(stored, State.class);
+        generations.add(new Generation(state.nextGeneration()));
+        for (RunInfo info : state.runs()) {
+            runs.add(new Run(files, info));
+            if (stampMs - info.span().newestMs() <= ClickRules.VOID_WAIT_MS) {
+                runs.getLast().addWaitingTo(waiting);
+            }
+        }
     }
 
     @Override
@@ -178,47 +184,6 @@ public final class RunVerdictStore implements VerdictStore {
                 files.delete(name);
             }
         }
-    }
-
-    @Override
-    public boolean isMerging() {
-        return merging != null;
-    }
-
-    @Override
-    public List<FileRef> lacking(byte[] state) {
-        return Wire.decode(state, State.class).runs().stream()
-                .filter(info -> held(info).isEmpty())
-                .map(RunInfo::file)
-                .toList();
-    }
-
-    @Override
-    public void adopt(byte[] state, long stampMs) {
-        if (merging != null || generations.size() > 1 || openBytes() > 0) {
-            throw new IllegalStateException("the verdict store can adopt a state only at rest");
-        }
-        load(Wire.decode(state, State.class), stampMs);
-    }
-
-    private void load(State state, long stampMs) {
-        List<Run> loaded = state.runs().stream()
-                .map(info -> held(info).orElseGet(() -> new Run(files, info)))
-                .toList();
-        runs.clear();
-        runs.addAll(loaded);
-        generations.clear();
-        generations.add(new Generation(state.nextGeneration()));
-        waiting = new WaitingIds();
-        for (Run run : runs) {
-            if (stampMs - run.info().span().newestMs() <= ClickRules.VOID_WAIT_MS) {
-                run.addWaitingTo(waiting);
-            }
-        }
-    }
-
-    private Optional<Run> held(RunInfo info) {
-        return runs.stream().filter(run -> run.info().equals(info)).findFirst();
     }
 
     private Run write(Generation frozen) {

@@ -11,7 +11,6 @@ import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.model.Attempt;
@@ -42,7 +41,6 @@ import java.util.stream.IntStream;
 /** A click shard of one replica on the real storage code, with its log in a list and two recording ledger shards. */
 final class LoneShard implements ReplicaContext, Shards {
     static final long START_MS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
-    static final long SHORTCUT_BYTES_PER_SECOND = 10_000;
     static final long GRACE_MS = 22_500_000;
 
     final List<RecordingLedger> ledgers = List.of(new RecordingLedger(), new RecordingLedger());
@@ -55,9 +53,6 @@ final class LoneShard implements ReplicaContext, Shards {
     CompletableFuture<Object> proposalResult;
 
     Checkpoint checkpoint;
-
-    /** While set, this replica follows that one: it gets its log by {@link #replicate}, and may copy its files. */
-    LoneShard leader;
 
     private final ClusterSpec spec;
     private final Replica.Factory factory;
@@ -81,11 +76,7 @@ final class LoneShard implements ReplicaContext, Shards {
     LoneShard(ClusterSpec spec, long maxOutboxBytes) {
         this.spec = spec;
         factory = new ClickShard.Builder(
-                SegmentedIdIndex.factory(64 << 20),
-                RunVerdictStore::open,
-                new ParquetArchive(),
-                maxOutboxBytes,
-                SHORTCUT_BYTES_PER_SECOND);
+                SegmentedIdIndex.factory(64 << 20), RunVerdictStore::open, new ParquetArchive(), maxOutboxBytes);
         start();
     }
 
@@ -108,22 +99,7 @@ final class LoneShard implements ReplicaContext, Shards {
         for (int index = checkpoint == null ? 0 : (int) checkpoint.index() + 1; index < log.size(); index++) {
             replica.apply(index, log.get(index));
         }
-        replica.leadershipChanged(leader == null);
-    }
-
-    LoneShard newFollower() {
-        LoneShard follower = new LoneShard(spec);
-        follower.leader = this;
-        follower.restart();
-        return follower;
-    }
-
-    /** Gives this follower the entries that it lacks. */
-    void replicate() {
-        for (int index = log.size(); index < leader.log.size(); index++) {
-            log.add(leader.log.get(index));
-            replica.apply(index, log.get(index));
-        }
+        replica.leadershipChanged(true);
     }
 
     void lead(boolean leading) {
@@ -216,9 +192,6 @@ final class LoneShard implements ReplicaContext, Shards {
     @Override
     @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-        if (shard.equals(shard())) {
-            return leader.send(request);
-        }
         return CompletableFuture.supplyAsync(
                 () -> (R) ledgers.get(shard.index()).take((DeliverBatches) request), loop);
     }
@@ -235,14 +208,7 @@ final class LoneShard implements ReplicaContext, Shards {
 
     @Override
     public CompletableFuture<Done> fetch(int node, FileRef file) {
-        return leader == null
-                ? noPeer()
-                : loop.background(() -> {
-                    FileStore.Sink sink = files.create(file.name());
-                    sink.write(leader.files.bytes(file.name()));
-                    assertThat(sink.finish()).isEqualTo(file);
-                    return Done.DONE;
-                });
+        return noPeer();
     }
 
     private static <R> CompletableFuture<R> noPeer() {

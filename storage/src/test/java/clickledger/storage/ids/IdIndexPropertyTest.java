@@ -4,10 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.IdCheckpoint;
-import clickledger.core.ids.IdIndex;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FileStore;
-import clickledger.core.io.MemoryFileStore;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -56,39 +53,6 @@ class IdIndexPropertyTest {
     @MethodSource("seeds")
     void agreesOverMonths(long seed) throws Exception {
         run(seed, CheckedIndex.settings(100, PLENTY), 600, 40, ClickRules.MAX_AGE_MS / 2);
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void anIndexThatAdoptsSegmentsKnowsTheSameIds(long seed) throws Exception {
-        long budgetBytes = List.of(PLENTY, 0L, 10_000L).get((int) (seed % 3));
-        var settings = new SegmentedIdIndex.Settings(400, budgetBytes, new IdHash(7), 128, seed % 2 * 16_384);
-        Random random = new Random(seed);
-        RandomTraffic traffic = new RandomTraffic(random);
-        MemoryFileStore files = new MemoryFileStore();
-        try (CheckedIndex leader = new CheckedIndex(CheckedIndex.settings(400, PLENTY));
-                IdIndex follower = new SegmentedIdIndex(settings, files, new ModelArchive(), IndexState.EMPTY)) {
-            for (int round = 0; round < 300; round++) {
-                for (int segments = 1 + random.nextInt(6); segments > 0; segments--) {
-                    leader.advance(random.nextInt(round < 250 ? 150_000 : 2_000_000));
-                    leader.append(traffic.batch(1 + random.nextInt(random.nextInt(20) == 0 ? 600 : 30), leader.nowMs));
-                    leader.roll();
-                }
-                byte[] state = leader.checkpoint().state();
-                for (FileRef file : follower.lacking(state)) {
-                    FileStore.Sink copy = files.create(file.name());
-                    copy.write(leader.files.bytes(file.name()));
-                    assertEquals(file, copy.finish());
-                }
-                follower.adopt(state);
-                follower.expire(leader.nowMs);
-                assertEquals(leader.index.nextPosition(), follower.nextPosition());
-                for (int probe = 0; probe < 100; probe++) {
-                    String id = traffic.earlier().clickId();
-                    assertEquals(leader.index.find(id, leader.nowMs), follower.find(id, leader.nowMs), id);
-                }
-            }
-        }
     }
 
     @ParameterizedTest

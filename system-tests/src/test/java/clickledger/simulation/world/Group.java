@@ -1,6 +1,5 @@
 package clickledger.simulation.world;
 
-import clickledger.core.clicks.ClickShard;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
@@ -94,10 +93,6 @@ public final class Group {
     }
 
     void applied(int index, Object result) {
-        if (result instanceof ClickShard.HeldBack) {
-            // It has no result yet. The audit compares the state that the replica ends with.
-            return;
-        }
         byte[] encoded = Wire.encode(result);
         byte[] first = results.putIfAbsent(index, encoded);
         scheduler.check(
