@@ -77,7 +77,12 @@ public final class Leadership {
 
     /** Whether the voters that have room on their disks are too few to commit. */
     public boolean quorumLacksRoom() {
-        return !isQuorum(!rpc.owner.diskLow(), link -> !link.diskLow());
+        // A new leader has no links yet, and must not take that for full disks.
+        List<PeerId> full = links().stream()
+                .filter(FollowerLink::diskLow)
+                .map(link -> link.peer)
+                .toList();
+        return !voters.get().isQuorum(peer -> peer.equals(self) ? !rpc.owner.diskLow() : !full.contains(peer));
     }
 
     /** Whether these voters would have a majority that answers. */
