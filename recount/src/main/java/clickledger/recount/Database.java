@@ -11,13 +11,14 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CancellationException;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBAppender;
@@ -39,9 +40,9 @@ public final class Database implements AutoCloseable {
 
     /** The values are in the table once this is closed. */
     record Column(Connection connection, DuckDBAppender appender) implements AutoCloseable {
-        void append(long value) {
+        void append(long[] values) {
             try {
-                appender.beginRow().append(value).endRow();
+                appender.beginRow().append(values).endRow();
             } catch (SQLException e) {
                 throw failure(e);
             }
@@ -136,30 +137,23 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Gives each value of a result that has one {@code BIGINT} column, with far less work a row than {@link #query}. */
-    void stream(String sql, LongConsumer into) {
+    /** Gives the values of a result that has one {@code BIGINT} column, in chunks, with far less work a row than {@link #query}. */
+    void stream(String sql, Consumer<long[]> into) {
         requireRunning();
         try (DuckDBPreparedStatement statement = connection.prepare(expand(sql));
                 DuckDBChunkedResult result = statement.query()) {
-            long[] values = new long[0];
             while (result.nextChunk()) {
                 DuckDBReadableVector column = result.chunk().vector(0);
-                int count = (int) column.rowCount();
-                values = count > values.length ? new long[count] : values;
-                for (int row = 0; row < count; row++) {
-                    values[row] = column.getLong(row);
-                }
-                // A loop of its own, so that the consumer's cache misses overlap.
-                for (int row = 0; row < count; row++) {
-                    into.accept(values[row]);
-                }
+                long[] values = new long[(int) column.rowCount()];
+                Arrays.setAll(values, column::getLong);
+                into.accept(values);
             }
         } catch (SQLException e) {
             throw failure(e);
         }
     }
 
-    /** Opens a table of one {@code BIGINT} column for writing, also while a result is being read. */
+    /** Opens a table of one {@code BIGINT[]} column for writing, also while a result is being read. */
     Column appendTo(String table) {
         try {
             DuckDBConnection own = connection.duplicate();

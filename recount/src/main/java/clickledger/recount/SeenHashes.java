@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /**
  * A Bloom filter of id hashes, off the heap, with all of a hash's bits in one word. It may take a new hash for a known
@@ -26,17 +27,36 @@ final class SeenHashes implements AutoCloseable {
         words = arena.allocate(JAVA_LONG, wordCount);
     }
 
-    /** Adds the hash, and says whether it may have been added before. */
-    boolean add(long hash) {
-        // The hashes of one range share their high bits, so the word is chosen by a product of all bits.
-        long index = Math.unsignedMultiplyHigh(hash * SPREAD, wordCount);
+    /** Adds the hashes, and returns those that may have been added before. */
+    long[] addAll(long[] hashes) {
+        long[] known = new long[hashes.length];
+        // This only fetches the words into the cache: in a loop with nothing else to do, the misses overlap.
+        for (int i = 0; i < hashes.length; i++) {
+            known[i] = words.getAtIndex(JAVA_LONG, indexOf(hashes[i]));
+        }
+        int count = 0;
+        for (long hash : hashes) {
+            long mask = maskOf(hash);
+            long word = words.getAtIndex(JAVA_LONG, indexOf(hash));
+            words.setAtIndex(JAVA_LONG, indexOf(hash), word | mask);
+            if ((word & mask) == mask) {
+                known[count++] = hash;
+            }
+        }
+        return Arrays.copyOf(known, count);
+    }
+
+    /** The hashes of one range share their high bits, so the word is chosen by a product of all bits. */
+    private long indexOf(long hash) {
+        return Math.unsignedMultiplyHigh(hash * SPREAD, wordCount);
+    }
+
+    private static long maskOf(long hash) {
         long mask = 0;
         for (int i = 0; i < BITS_SET; i++) {
             mask |= 1L << (hash >>> (i * BITS_PER_CHOICE));
         }
-        long word = words.getAtIndex(JAVA_LONG, index);
-        words.setAtIndex(JAVA_LONG, index, word | mask);
-        return (word & mask) == mask;
+        return mask;
     }
 
     @Override

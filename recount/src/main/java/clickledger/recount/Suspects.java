@@ -4,7 +4,7 @@ import static clickledger.recount.PeriodBorders.HORIZON_MS;
 
 import clickledger.recount.Segment.Kind;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /**
  * Fills the table {@code suspects} with the hash of every billed attempt whose id has an earlier attempt within the
@@ -31,16 +31,13 @@ record Suspects(Database database, ProvenArchive archive, Limits limits, long pe
         }
         long rows = rows(horizon) + database.number("SELECT count(*) FROM recent_verdicts");
         long ranges = limits.rangesOfHashes(rows);
+        database.execute("CREATE TABLE repeats (id_hashes BIGINT[])");
         for (HashRange range : HashRange.split(ranges)) {
             range.select(database);
             try (SeenHashes seen = new SeenHashes(rows / ranges);
-                    Database.Column suspects = database.appendTo("suspects")) {
-                LongConsumer note = hash -> seen.add(hash);
-                LongConsumer check = hash -> {
-                    if (seen.add(hash)) {
-                        suspects.append(hash);
-                    }
-                };
+                    Database.Column repeats = database.appendTo("repeats")) {
+                Consumer<long[]> note = seen::addAll;
+                Consumer<long[]> check = hashes -> repeats.append(seen.addAll(hashes));
                 // Of two billed attempts either may come second; everything else must come before both.
                 database.stream("SELECT id_hash FROM recent_verdicts WHERE ${in_range}", note);
                 database.stream("FROM " + hashes(earlier, "true"), note);
@@ -49,6 +46,7 @@ record Suspects(Database database, ProvenArchive archive, Limits limits, long pe
                 database.stream("FROM " + hashes(grace, BILLED), check);
             }
         }
+        database.execute("INSERT INTO suspects SELECT unnest(id_hashes) FROM repeats; DROP TABLE repeats");
     }
 
     /** SQL for the hashes in the selected range, good until the next call. */

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +52,36 @@ class PeriodRecountTest {
         }
         try (PeriodRecount recount = recount(TestArchive.write(log, folder, () -> 1))) {
             assertThat(recount.counts()).isEqualTo(new Counts(0, 1, 1, 0));
+        }
+    }
+
+    @Test
+    void findsRepeatsInEveryRangeOfIds() {
+        List<Row> log = IntStream.range(0, 420).mapToObj(i -> click("c" + i % 400, START_MS)).toList();
+        Limits tiny = new Limits(1, 256 << 20, 0, 300);
+        try (PeriodRecount recount = new PeriodRecount(BORDERS, folder::resolve, tiny, folder)) {
+            recount.advance(TestArchive.write(log, folder, () -> 100), Long.MAX_VALUE);
+            assertThat(recount.counts().duplicates()).isEqualTo(20);
+        }
+    }
+
+    /** A stuck sender's rows all fall into one range, however many ranges there are. */
+    @Test
+    void staysWithinItsMemoryWhenOneIdIsRetriedWithoutEnd() {
+        int rows = Integer.getInteger("recount.retries", 1_000_000);
+        Path file = folder.resolve("attempts-0.parquet");
+        try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
+            database.set("file", Database.literal(file));
+            database.set("now", START_MS);
+            database.execute("""
+                    COPY (SELECT range AS position, ${now} AS stamp_ms, repeat('x', 36) AS click_id, 1::BIGINT AS ad_id,
+                        1::BIGINT AS advertiser_id, ${now} AS event_time_ms, 5::BIGINT AS cost_micros FROM range(%d))
+                    TO ${file}""".formatted(rows));
+        }
+        Segment.File attempts = new Segment.File("attempts-0.parquet", Sha256.of(file));
+        try (PeriodRecount recount = new PeriodRecount(BORDERS, folder::resolve, new Limits(2, 128 << 20, 1L << 32), folder)) {
+            recount.advance(List.of(new Segment(0, 0, rows, START_MS, START_MS, attempts, null)), Long.MAX_VALUE);
+            assertThat(recount.counts().duplicates()).isEqualTo(rows - 1);
         }
     }
 
