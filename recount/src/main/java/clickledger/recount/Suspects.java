@@ -26,7 +26,7 @@ record Suspects(Database database, ProvenArchive archive, Limits limits, long pe
         if (day.isEmpty()
                 && database.number("SELECT count(*) FROM " + hashes(grace, BILLED)) * SEARCH_PAYS_RATIO
                         <= rows(earlier)) {
-            database.execute("INSERT INTO suspects FROM " + hashes(grace, BILLED));
+            database.execute("INSERT INTO suspects SELECT DISTINCT * FROM " + hashes(grace, BILLED));
             return;
         }
         long rows = rows(horizon) + database.number("SELECT count(*) FROM recent_verdicts");
@@ -46,7 +46,7 @@ record Suspects(Database database, ProvenArchive archive, Limits limits, long pe
                 database.stream("FROM " + hashes(grace, BILLED), check);
             }
         }
-        database.execute("INSERT INTO suspects SELECT unnest(id_hashes) FROM repeats; DROP TABLE repeats");
+        database.execute("INSERT INTO suspects SELECT DISTINCT unnest(id_hashes) FROM repeats; DROP TABLE repeats");
     }
 
     /** SQL for the hashes in the selected range, good until the next call. */

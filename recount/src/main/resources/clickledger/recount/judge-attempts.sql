@@ -1,16 +1,28 @@
+-- A day is shorter than the horizon, so of an id's attempts on one day only the first can be a click. Ordering days
+-- rather than attempts keeps an id that is retried without end from filling the memory.
+CREATE OR REPLACE TABLE days AS
+    SELECT click_id, day, max(CASE WHEN starts_with_click THEN first_position END) OVER by_day AS click_position
+    FROM (
+        SELECT *, coalesce(first_ms - lag(last_ms) OVER (PARTITION BY click_id ORDER BY day) > horizon_ms(), true)
+            AS starts_with_click
+        FROM (
+            SELECT click_id, stamp_ms // day_ms() AS day, min(position) AS first_position,
+                min(stamp_ms) AS first_ms, max(stamp_ms) AS last_ms
+            FROM attempt_history
+            WHERE ${in_range}
+            GROUP BY ALL))
+    WINDOW by_day AS (PARTITION BY click_id ORDER BY day);
+
+CREATE OR REPLACE TABLE day_clicks AS
+    SELECT d.click_id, day, click_position, stamp_ms AS click_stamp_ms, event_time_ms AS click_event_time_ms,
+        advertiser_id AS click_advertiser_id, ad_id AS click_ad_id, cost_micros AS click_cost_micros
+    FROM days d JOIN attempt_history ON position = click_position
+    WHERE ${in_range};
+
 -- Every gathered attempt of one range of ids, with the click that it is or repeats.
 CREATE OR REPLACE TABLE tries AS
-    SELECT * EXCLUDE (click), unnest(click)
-    FROM (
-        SELECT *, last_value(CASE WHEN is_click THEN {
-                'click_position': position, 'click_stamp_ms': stamp_ms, 'click_event_time_ms': event_time_ms,
-                'click_advertiser_id': advertiser_id, 'click_ad_id': ad_id, 'click_cost_micros': cost_micros
-            } END IGNORE NULLS) OVER (PARTITION BY click_id ORDER BY position) AS click
-        FROM (
-            SELECT *, coalesce(
-                stamp_ms - lag(stamp_ms) OVER (PARTITION BY click_id ORDER BY position) > horizon_ms(), true) AS is_click
-            FROM attempt_history
-            WHERE ${in_range}));
+    SELECT * EXCLUDE (day), position = click_position AS is_click
+    FROM (SELECT *, stamp_ms // day_ms() AS day FROM attempt_history WHERE ${in_range}) JOIN day_clicks USING (click_id, day);
 
 INSERT INTO corrections
 SELECT advertiser_id, ad_id, event_time_ms, -1, 0, -cost_micros
