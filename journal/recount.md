@@ -68,5 +68,5 @@ row, so it has room for the 60 s even with no head start.
 ## Checking it
 
 `RecountPropertyTest` compares every window and count with a model that takes one row at a time. Its logs have their gaps on the borders of the rules and a
-millisecond to either side, on New York's 23-hour and 25-hour days, with four grace times, random slices, and files of a single row. CI runs 12 seeds. Earlier
-versions of the SQL passed 250 and 200.
+millisecond to either side, on New York's 23-hour and 25-hour days, with four grace times, random slices, and files of a single row. CI runs 12 seeds. This version passed 48, and earlier
+ones 250 and 200.
