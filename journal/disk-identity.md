@@ -56,6 +56,11 @@ flip and trying the checksum shows it. `SegmentScanTest` tries every bit and eve
   have been lost for good. The term in the mark is now synced, and stands in: the replica records a vote for nobody in that term.
 - After a failed vote write Ratis also stays a candidate with no election thread, or goes on in a term that it never stored. Both
   now restart the replica.
+- The full-disk test sometimes left a replica down, with nothing logged. A leader closes its log when a write fails; if Ratis's
+  updater meets that while it is being stopped, it spins for ever and closing never ends. Filling and freeing three small disks in
+  a loop reproduced it once in 50 rounds. The failure is now held back until the updater has stopped.
+- The same loop then found a deadlock that any restart could meet: closing a log waits for its cache thread while holding the lock
+  which that thread wants. We stop the thread first.
 - With a bit flipped in every file, a replica repaired one file for each restart. A second damaged file now has them all read.
 
 ## Directory fsync

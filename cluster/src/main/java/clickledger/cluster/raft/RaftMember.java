@@ -231,8 +231,14 @@ public final class RaftMember implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        rpc.network.members.remove(rpc.shard, this);
+        boolean started = rpc.network.members.remove(rpc.shard, this);
         inbox.close();
+        // Ratis's updater must not meet an unreadable entry while it is being stopped; before that, it closes cleanly.
+        long committed = started ? commitIndex() : -1;
+        while (hooks.passedIndex() < committed && division.getInfo().isAlive()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+        stopCacheEviction();
         division.close();
         // If Ratis is already closing it, that returns at once, while the log is still open.
         while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
@@ -270,6 +276,19 @@ public final class RaftMember implements AutoCloseable {
     /** A leader's links tell its replica of each commit. A lone member has only Ratis's thread for that. */
     private boolean isLatestCommitOfGroupLeader(long index) {
         return !rpc.links.isEmpty() && index == commitIndex();
+    }
+
+    /** Closing the log waits for this thread while holding the lock that the thread may be waiting for. */
+    private void stopCacheEviction() {
+        String name = division.getMemberId() + "-cacheEviction";
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            if (thread.getName().startsWith(name)) {
+                while (thread.isAlive()) {
+                    thread.interrupt();
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+                }
+            }
+        }
     }
 
     private RaftLog log() {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class RatisHooks extends BaseStateMachine {
     private static final long DOZE_NANOS = 50_000_000;
 
+    private static final long MAX_HOLD_MS = 30_000;
+
+    private final CompletableFuture<Void> updaterStopped = new CompletableFuture<>();
     private final LongPredicate mayDoze;
     private final RaftOwner owner;
     private final Promises promises;
@@ -136,9 +140,22 @@ final class RatisHooks extends BaseStateMachine {
         owner.roleChanged();
     }
 
+    /**
+     * Holds the log's thread until the updater has stopped. When this returns a leader closes its log, and an updater
+     * that meets a closed log while it is being stopped spins for ever, so that the member never finishes closing.
+     */
     @Override
     public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
         owner.failed(cause);
+        updaterStopped
+                .completeOnTimeout(null, MAX_HOLD_MS, TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    /** The updater calls this as it stops. */
+    @Override
+    public void close() {
+        updaterStopped.complete(null);
     }
 
     private void passed(long index) {
