@@ -57,7 +57,9 @@ class PeriodRecountTest {
 
     @Test
     void findsRepeatsInEveryRangeOfIds() {
-        List<Row> log = IntStream.range(0, 420).mapToObj(i -> click("c" + i % 400, START_MS)).toList();
+        List<Row> log = IntStream.range(0, 420)
+                .mapToObj(i -> click("c" + i % 400, START_MS))
+                .toList();
         Limits tiny = new Limits(1, 256 << 20, 0, 300);
         try (PeriodRecount recount = new PeriodRecount(BORDERS, folder::resolve, tiny, folder)) {
             recount.advance(TestArchive.write(log, folder, () -> 100), Long.MAX_VALUE);
@@ -79,7 +81,8 @@ class PeriodRecountTest {
                     TO ${file}""".formatted(rows));
         }
         Segment.File attempts = new Segment.File("attempts-0.parquet", Sha256.of(file));
-        try (PeriodRecount recount = new PeriodRecount(BORDERS, folder::resolve, new Limits(2, 128 << 20, 1L << 32), folder)) {
+        try (PeriodRecount recount =
+                new PeriodRecount(BORDERS, folder::resolve, new Limits(2, 128 << 20, 1L << 32), folder)) {
             recount.advance(List.of(new Segment(0, 0, rows, START_MS, START_MS, attempts, null)), Long.MAX_VALUE);
             assertThat(recount.counts().duplicates()).isEqualTo(rows - 1);
         }
