@@ -42,7 +42,7 @@ class ManualTest {
         List<String> unknown = new ArrayList<>();
         for (String line : found(COMMAND, Files.readString(page))) {
             CommandLine command = subcommand(clickledger, line);
-            if (command != clickledger) {
+            if (command.getParent() != null) {
                 found(OPTION, line).stream()
                         .filter(option -> command.getCommandSpec().findOption(option) == null)
                         .forEach(option -> unknown.add(option + " in: clickledger " + line));

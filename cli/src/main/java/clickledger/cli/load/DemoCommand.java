@@ -57,7 +57,7 @@ public final class DemoCommand implements Callable<Integer> {
             output.progress("starting %d nodes", NODES);
             LocalCluster cluster = scratch.start();
             ClusterOptions address = ClusterOptions.of(cluster.directory());
-            output.progress("replaying %s at one thousandth of Lanternfield's size, in %s", DAY, cluster.directory());
+            output.progress("replaying %s at one thousandth of full scale, in %s", DAY, cluster.directory());
             LoadOptions load = new LoadOptions(SCALE, Duration.ZERO, 0);
             load.requestSize = REQUEST_SIZE;
             LoadReport report = load.run(address, new Story(scratch, cluster));
