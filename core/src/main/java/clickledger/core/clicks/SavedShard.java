@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.archive.ArchiveState;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.outbox.Outbox;
@@ -28,10 +29,7 @@ record SavedShard(
 
     static SavedShard decode(byte[] bytes) {
         SavedShard saved = Wire.decode(bytes, SavedShard.class);
-        if (saved.format != FORMAT) {
-            throw new IllegalStateException(
-                    "a click checkpoint has format " + saved.format + ", which needs a newer release");
-        }
+        FormatVersion.require("a click checkpoint", saved.format, FORMAT);
         return saved;
     }
 }

@@ -1,6 +1,7 @@
 package clickledger.core.control;
 
 import clickledger.core.backup.GapKeeper;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Wire;
 import clickledger.core.periods.ClusterClock;
 import clickledger.core.periods.Periods;
@@ -115,10 +116,7 @@ public final class ControlReplica implements Replica {
 
     private static Map<String, byte[]> load(Checkpoint checkpoint) {
         Saved saved = Wire.decode(checkpoint.state(), Saved.class);
-        if (saved.format() > FORMAT) {
-            throw new IllegalStateException(
-                    "the control checkpoint has format " + saved.format() + ", which needs a newer release");
-        }
+        FormatVersion.require("the control checkpoint", saved.format(), FORMAT);
         return saved.concerns();
     }
 

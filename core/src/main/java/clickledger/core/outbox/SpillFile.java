@@ -3,6 +3,7 @@ package clickledger.core.outbox;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.DeltaBatch;
 import java.util.List;
@@ -27,10 +28,7 @@ record SpillFile(FileRef file, long last) {
 
     List<DeltaBatch> read(FileStore files) {
         CheckedFile checked = new CheckedFile(files, file);
-        int version = checked.read(0, 1)[0];
-        if (version != VERSION) {
-            throw new IllegalStateException(file.name() + " has format " + version + ", which needs a newer release");
-        }
+        FormatVersion.require(file.name(), checked.read(0, 1)[0], VERSION);
         return Wire.decode(checked.read(1, Math.toIntExact(checked.length() - 1)), Content.class)
                 .batches();
     }

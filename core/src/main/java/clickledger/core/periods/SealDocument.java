@@ -2,11 +2,9 @@ package clickledger.core.periods;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.core.io.Sha256;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -59,11 +57,7 @@ public final class SealDocument {
     }
 
     static String hash(ClusterSpec spec, Seal seal) {
-        try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes(spec, seal)));
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
+        return Sha256.hex(List.of(bytes(spec, seal)));
     }
 
     private static void writeRecount(ObjectNode into, Reconciliation recount) {

@@ -3,10 +3,8 @@ package clickledger.storage.archive;
 import clickledger.core.archive.ArchiveFile;
 import clickledger.core.archive.ArchiveNames;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.Sha256;
 import clickledger.core.replica.ShardId;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +36,7 @@ final class PendingFile implements AutoCloseable {
             return null;
         }
         List<byte[]> parts = writer.finish();
-        String sha256 = sha256(parts);
+        String sha256 = Sha256.hex(parts);
         try (FileStore.Sink sink = store.create(ArchiveNames.of(table, shard, segment, sha256))) {
             parts.forEach(sink::write);
             return new ArchiveFile(sink.finish(), sha256, writer.rows(), minEventTimeMs, maxEventTimeMs);
@@ -48,15 +46,5 @@ final class PendingFile implements AutoCloseable {
     @Override
     public void close() {
         writer.close();
-    }
-
-    private static String sha256(List<byte[]> parts) {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            parts.forEach(digest::update);
-            return HexFormat.of().formatHex(digest.digest());
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every Java runtime has SHA-256", e);
-        }
     }
 }

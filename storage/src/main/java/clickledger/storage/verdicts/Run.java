@@ -3,6 +3,7 @@ package clickledger.storage.verdicts;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.model.ClickIds;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import java.nio.ByteBuffer;
@@ -28,11 +29,7 @@ final class Run {
     Run(FileStore files, RunInfo info, int maxHeldDirectoryBytes) {
         this.info = info;
         file = new CheckedFile(files, info.file());
-        int version = file.read(0, 1)[0];
-        if (version != RunWriter.VERSION) {
-            throw new IllegalStateException(
-                    info.file().name() + " has format " + version + ", which needs a newer release");
-        }
+        FormatVersion.require(info.file().name(), file.read(0, 1)[0], RunWriter.VERSION);
         int bytes = Buckets.directoryBytes(info.buckets());
         heldDirectory = bytes > maxHeldDirectoryBytes ? null : ByteBuffer.wrap(file.read(info.directoryAt(), bytes));
     }

@@ -145,7 +145,8 @@ class RunVerdictStoreTest {
         try (CheckedFile.Writer out = new CheckedFile.Writer(files, "histories-0-0.run")) {
             out.write(RunWriter.VERSION + 1);
             RunInfo info = new RunInfo(out.finish(), new RunInfo.Span(0, 0, nowMs, nowMs), 0, 1, 1, 0);
-            assertThatThrownBy(() -> new Run(files, info)).hasMessageContaining("needs a newer release");
+            assertThatThrownBy(() -> new Run(files, info))
+                    .hasMessageContaining("has format 2, and this release reads 1");
         }
     }
 
