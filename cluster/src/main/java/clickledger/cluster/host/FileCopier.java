@@ -18,7 +18,7 @@ import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
 /** Copies files and checkpoints from a shard's other replicas. Its calls block. */
-record FileCopier(NodeServices services, ShardId shard, FileStore store, IntConsumer pace) {
+record FileCopier(HostServices services, ShardId shard, FileStore store, IntConsumer pace) {
     private static final long TIMEOUT_MS = 5000;
     private static final int CHUNKS_IN_FLIGHT = 3;
 

@@ -42,7 +42,7 @@ final class FileSource {
         this.keepers = keepers;
     }
 
-    static void serve(NodeServices services, Function<ShardId, @Nullable ReplicaKeeper> keepers) {
+    static void serve(HostServices services, Function<ShardId, @Nullable ReplicaKeeper> keepers) {
         FileSource source = new FileSource(keepers);
         Executor readers = services.workers().copies();
         services.transport()

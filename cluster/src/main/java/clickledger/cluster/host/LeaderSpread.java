@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.net.Elapsed;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.raft.Leadership;
 import clickledger.core.replica.ShardId;
@@ -21,12 +22,12 @@ final class LeaderSpread {
 
     private static final long MOVE_GAP_MS = 1000;
 
-    private final NodeServices services;
+    private final HostServices services;
     private volatile boolean leaving;
-    private long nextLookMs = NodeServices.elapsedMs();
+    private long nextLookMs = Elapsed.nowMs();
     private final Map<ShardId, Long> nextLookMsByShard = new HashMap<>();
 
-    LeaderSpread(NodeServices services) {
+    LeaderSpread(HostServices services) {
         this.services = services;
     }
 
@@ -41,7 +42,7 @@ final class LeaderSpread {
 
     /** Names one move a second at most, so that each is announced before the next is weighed. */
     synchronized Optional<PeerId> betterLeader(ShardId shard, Leadership leadership) {
-        long nowMs = NodeServices.elapsedMs();
+        long nowMs = Elapsed.nowMs();
         if (nowMs < nextLookMs || nowMs < nextLookMsByShard.getOrDefault(shard, nowMs)) {
             return Optional.empty();
         }

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.net.Elapsed;
 import clickledger.cluster.raft.RaftMember;
 import clickledger.cluster.raft.Voters;
 import clickledger.core.replica.Done;
@@ -21,7 +22,7 @@ final class Membership {
     /** For how long a node stays invited after the last {@link PlaceReplicas} that named it. */
     static final long INVITATION_MS = 30_000;
 
-    private final NodeServices services;
+    private final HostServices services;
     private final ShardId shard;
     private final RaftMember member;
     private CompletableFuture<Boolean> change = CompletableFuture.completedFuture(true);
@@ -47,7 +48,7 @@ final class Membership {
     /** Tells a node to start a replica of the shard, which then applies to the leader. */
     record Invite(ShardId shard) implements Request<Done> {}
 
-    Membership(NodeServices services, ShardId shard, RaftMember member) {
+    Membership(HostServices services, ShardId shard, RaftMember member) {
         this.services = services;
         this.shard = shard;
         this.member = member;
@@ -62,7 +63,7 @@ final class Membership {
         if (!isSettled(voters)) {
             return new Ruling(Standing.PENDING);
         }
-        boolean isInvited = invited.contains(node) && NodeServices.elapsedMs() - invitedMs < INVITATION_MS;
+        boolean isInvited = invited.contains(node) && Elapsed.nowMs() - invitedMs < INVITATION_MS;
         if (!isInvited && !voters.nodes().contains(node)) {
             return new Ruling(Standing.UNWANTED);
         }
@@ -82,7 +83,7 @@ final class Membership {
         Voters voters = member.voters();
         List<Integer> nodes = voters.nodes();
         invited = place.nodes().stream().filter(node -> !nodes.contains(node)).toList();
-        invitedMs = NodeServices.elapsedMs();
+        invitedMs = Elapsed.nowMs();
         invited.forEach(node -> services.transport().call(node, new Invite(shard), 1000));
         List<Integer> surplus =
                 nodes.stream().filter(node -> !place.nodes().contains(node)).toList();

@@ -39,7 +39,7 @@ public final class RaftHost implements ReplicaHost {
     private static final long HAND_OVER_MS = 2000;
     private static final long CLOSE_MS = 10_000;
 
-    private final NodeServices services;
+    private final HostServices services;
     private final Function<ShardId, Replica.Factory> factories;
     private final LeaderSpread spread;
     private final Map<ShardId, ReplicaKeeper> keepers = new ConcurrentHashMap<>();
@@ -50,7 +50,7 @@ public final class RaftHost implements ReplicaHost {
         void run() throws IOException;
     }
 
-    private RaftHost(NodeServices services, Function<ShardId, Replica.Factory> factories) {
+    private RaftHost(HostServices services, Function<ShardId, Replica.Factory> factories) {
         this.services = services;
         this.factories = factories;
         spread = new LeaderSpread(services);
@@ -70,7 +70,7 @@ public final class RaftHost implements ReplicaHost {
             throws IOException {
         Workers workers = Workers.create();
         DiskIdentity identity = new DiskIdentity(config, transport, workers.blocking());
-        NodeServices services = new NodeServices(
+        HostServices services = new HostServices(
                 config,
                 config.definition().placement(),
                 transport,

@@ -3,6 +3,7 @@ package clickledger.cluster.host;
 import clickledger.cluster.identity.Mark;
 import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.net.Elapsed;
 import clickledger.cluster.raft.LogFolder;
 import clickledger.cluster.raft.RaftMember;
 import clickledger.core.io.CheckpointPart;
@@ -40,7 +41,7 @@ final class Recovery {
 
     private static final int MAX_COPY_ROUNDS = 10;
 
-    private final NodeServices services;
+    private final HostServices services;
     private final ShardId shard;
     private final ShardFolder folder;
     private final MarkFile.Slot mark;
@@ -51,11 +52,11 @@ final class Recovery {
     private final Map<String, FileRef> present = new HashMap<>();
 
     private @Nullable String retirement;
-    private long distrustedUntilMs = NodeServices.elapsedMs();
+    private long distrustedUntilMs = Elapsed.nowMs();
     private long neededIndex = -1;
     private boolean newcomer;
 
-    Recovery(NodeServices services, ShardId shard, ShardFolder folder, Set<String> suspects, IntConsumer pace) {
+    Recovery(HostServices services, ShardId shard, ShardFolder folder, Set<String> suspects, IntConsumer pace) {
         this.services = services;
         this.shard = shard;
         this.folder = folder;
@@ -163,7 +164,7 @@ final class Recovery {
             @Nullable Manifest manifest, FileCopier copier, DiskFileStore store, Replica.Factory factory) {
         present.clear();
         List<FileRef> lost = new ArrayList<>();
-        boolean readAll = !suspects.isEmpty() && NodeServices.elapsedMs() < distrustedUntilMs;
+        boolean readAll = !suspects.isEmpty() && Elapsed.nowMs() < distrustedUntilMs;
         Deque<FileRef> unchecked = new ArrayDeque<>(manifest == null ? List.of() : manifest.files());
         for (FileRef file = unchecked.poll(); file != null; file = unchecked.poll()) {
             boolean readThrough =
@@ -171,7 +172,7 @@ final class Recovery {
             boolean sound = readThrough ? folder.holdsIntact(file, pace) : folder.hasSizeOf(file);
             if (!sound) {
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());
-                distrustedUntilMs = NodeServices.elapsedMs() + DISTRUST_MS;
+                distrustedUntilMs = Elapsed.nowMs() + DISTRUST_MS;
             }
             if (sound || copier.copyFromAny(file, 0)) {
                 present.put(file.name(), file);
@@ -195,9 +196,9 @@ final class Recovery {
         for (int round = 1; round <= MAX_COPY_ROUNDS; round++) {
             FileCopier.Offer offer = copier.newestCheckpoint(minIndex)
                     .orElseThrow(() -> new IOException("no replica in reach has a checkpoint past entry " + minIndex));
-            long startMs = NodeServices.elapsedMs();
+            long startMs = Elapsed.nowMs();
             if (copyFiles(offer, copier)
-                    && (NodeServices.elapsedMs() - startMs < FRESH_COPY_MS || round > MAX_COPY_ROUNDS / 2)) {
+                    && (Elapsed.nowMs() - startMs < FRESH_COPY_MS || round > MAX_COPY_ROUNDS / 2)) {
                 folder.writeManifest(offer.manifest());
                 suspects.clear();
                 LOG.info(

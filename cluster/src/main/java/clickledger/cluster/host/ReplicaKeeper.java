@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.net.Elapsed;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
@@ -36,18 +37,18 @@ final class ReplicaKeeper {
     /** Completes when the thread has ended, because the node is stopping or the replica has been removed. */
     final CompletableFuture<Void> finished = new CompletableFuture<>();
 
-    private final NodeServices services;
+    private final HostServices services;
     private final Supplier<Replica.Factory> factory;
     private final LeaderSpread spread;
     private final Recovery recovery;
     private final CompletableFuture<Ending> closed = new CompletableFuture<>();
     private volatile @Nullable ReplicaRun run;
-    private volatile long invitedMs = NodeServices.elapsedMs() - Membership.INVITATION_MS;
+    private volatile long invitedMs = Elapsed.nowMs() - Membership.INVITATION_MS;
     private volatile boolean inTransit;
     private long pauseMs = FIRST_PAUSE_MS;
 
     ReplicaKeeper(
-            NodeServices services,
+            HostServices services,
             ShardId shard,
             Supplier<Replica.Factory> factory,
             LeaderSpread spread,
@@ -80,7 +81,7 @@ final class ReplicaKeeper {
     }
 
     void invited() {
-        invitedMs = NodeServices.elapsedMs();
+        invitedMs = Elapsed.nowMs();
     }
 
     CompletableFuture<?> handle(Request<?> request) {
@@ -111,7 +112,7 @@ final class ReplicaKeeper {
 
     private void keep() {
         while (!closed.isDone()) {
-            long startMs = NodeServices.elapsedMs();
+            long startMs = Elapsed.nowMs();
             try {
                 switch (runOnce()) {
                     case Ending.Closed _ -> {}
@@ -158,7 +159,7 @@ final class ReplicaKeeper {
         if (cause instanceof DamagedFileException damage) {
             suspects.add(damage.file());
         }
-        boolean repeated = NodeServices.elapsedMs() - startMs < MAX_PAUSE_MS;
+        boolean repeated = Elapsed.nowMs() - startMs < MAX_PAUSE_MS;
         pauseMs = repeated ? Math.min(MAX_PAUSE_MS, pauseMs * 2) : FIRST_PAUSE_MS;
         if (pauseMs == MAX_PAUSE_MS || cause instanceof IOException || cause instanceof DamagedFileException) {
             LOG.warn("{} stopped, and starts again in {} ms: {}", shard, pauseMs, cause.toString());

@@ -37,7 +37,7 @@ final class ReplicaRun implements RaftOwner {
     /** Names of files that a reader has found damaged. */
     final Set<String> suspects;
 
-    private final NodeServices services;
+    private final HostServices services;
     private final Membership membership;
     private final Map<Long, CompletableFuture<Object>> openRequests = new ConcurrentHashMap<>();
     private final AtomicLong requestIds = new AtomicLong();
@@ -46,7 +46,7 @@ final class ReplicaRun implements RaftOwner {
     private volatile boolean fit;
     private volatile boolean lacksRoom;
 
-    ReplicaRun(NodeServices services, ShardId shard, ShardFolder folder, RaftMember.Origin origin, Set<String> suspects)
+    ReplicaRun(HostServices services, ShardId shard, ShardFolder folder, RaftMember.Origin origin, Set<String> suspects)
             throws IOException {
         this.services = services;
         this.shard = shard;

@@ -17,7 +17,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The real world, as one run of a replica sees it. */
-record RunContext(ReplicaRun run, NodeServices services) implements ReplicaContext, Shards {
+record RunContext(ReplicaRun run, HostServices services) implements ReplicaContext, Shards {
     @Override
     public ShardId shard() {
         return run.shard;

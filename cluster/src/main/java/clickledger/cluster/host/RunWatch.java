@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.net.Elapsed;
 import clickledger.cluster.raft.Leadership;
 import clickledger.cluster.raft.RaftMember;
 import clickledger.cluster.raft.Voters;
@@ -23,7 +24,7 @@ final class RunWatch {
     /** Kept behind the checkpoint, since catching up by files makes a replica load all its state again. */
     private static final long KEEP_LOG_BYTES = 32 << 20;
 
-    private final NodeServices services;
+    private final HostServices services;
     private final ReplicaRun run;
     private final RaftMember member;
     private final Leadership leadership;
@@ -34,10 +35,10 @@ final class RunWatch {
     private CompletableFuture<?> application = CompletableFuture.completedFuture(null);
     private boolean caughtUp;
     private long targetIndex = -1;
-    private long stalledMs = NodeServices.elapsedMs() - UNFIT_AFTER_STALL_MS;
+    private long stalledMs = Elapsed.nowMs() - UNFIT_AFTER_STALL_MS;
     private long nextSlowCheckMs;
 
-    RunWatch(NodeServices services, ReplicaRun run, Recovery recovery, LeaderSpread spread, LongSupplier invitedMs) {
+    RunWatch(HostServices services, ReplicaRun run, Recovery recovery, LeaderSpread spread, LongSupplier invitedMs) {
         this.services = services;
         this.run = run;
         this.recovery = recovery;
@@ -45,19 +46,19 @@ final class RunWatch {
         this.invitedMs = invitedMs;
         member = run.member;
         leadership = member.leadership();
-        nextSlowCheckMs = NodeServices.elapsedMs();
+        nextSlowCheckMs = Elapsed.nowMs();
     }
 
     void check() throws IOException {
         if (!member.isAlive()) {
             throw new IOException("Raft has closed this member");
         }
-        boolean slowCheckDue = NodeServices.elapsedMs() >= nextSlowCheckMs;
+        boolean slowCheckDue = Elapsed.nowMs() >= nextSlowCheckMs;
         checkStanding();
         checkCaughtUp(slowCheckDue);
         checkLeading();
         if (slowCheckDue) {
-            nextSlowCheckMs = NodeServices.elapsedMs() + SECOND_MS;
+            nextSlowCheckMs = Elapsed.nowMs() + SECOND_MS;
             trimLog();
         }
     }
@@ -79,7 +80,7 @@ final class RunWatch {
         if (standing == Membership.Standing.RETIRED) {
             run.end(new Ending.Retired("the leader no longer counts " + member.self() + " among the voters"));
         } else if (standing == Membership.Standing.UNWANTED
-                && NodeServices.elapsedMs() - invitedMs.getAsLong() >= Membership.INVITATION_MS) {
+                && Elapsed.nowMs() - invitedMs.getAsLong() >= Membership.INVITATION_MS) {
             run.end(new Ending.Removed());
         }
     }
@@ -130,9 +131,9 @@ final class RunWatch {
     /** Why another replica should lead, if there is one without a flaw. */
     private @Nullable String flaw() {
         if (member.isDiskStalled()) {
-            stalledMs = NodeServices.elapsedMs();
+            stalledMs = Elapsed.nowMs();
         }
-        if (NodeServices.elapsedMs() - stalledMs < UNFIT_AFTER_STALL_MS) {
+        if (Elapsed.nowMs() - stalledMs < UNFIT_AFTER_STALL_MS) {
             return "its disk has stalled";
         }
         if (spread.isLeaving()) {

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.net.Elapsed;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -26,19 +27,19 @@ final class Scrubber {
     private static final int PASSES_PER_LOG_CHECK = 6;
     private static final long STEP_MS = 200;
 
-    private final NodeServices services;
+    private final HostServices services;
     private final Collection<ReplicaKeeper> keepers;
     private final Pacer pacer;
     private final ArrayDeque<Check> pass = new ArrayDeque<>();
     private final Set<FileRef> stoppedFor = new HashSet<>();
     private long passes;
-    private long nextPassMs = NodeServices.elapsedMs();
+    private long nextPassMs = Elapsed.nowMs();
 
     private interface Check {
         void run() throws IOException;
     }
 
-    Scrubber(NodeServices services, Collection<ReplicaKeeper> keepers) {
+    Scrubber(HostServices services, Collection<ReplicaKeeper> keepers) {
         this.services = services;
         this.keepers = keepers;
         pacer = new Pacer(services.config().settings().get(Setting.SCRUB_RATE));
@@ -51,14 +52,14 @@ final class Scrubber {
                 checkSuspect(run, name);
             }
         }
-        if (pass.isEmpty() && NodeServices.elapsedMs() >= nextPassMs) {
+        if (pass.isEmpty() && Elapsed.nowMs() >= nextPassMs) {
             boolean withLogs = passes++ % PASSES_PER_LOG_CHECK == 0;
             runs().forEach(run -> plan(run, withLogs));
             pass.add(services.incidents()::scrubPassEnded);
         }
-        long endMs = NodeServices.elapsedMs() + STEP_MS;
-        while (!pass.isEmpty() && NodeServices.elapsedMs() < endMs) {
-            nextPassMs = NodeServices.elapsedMs() + REST_MS;
+        long endMs = Elapsed.nowMs() + STEP_MS;
+        while (!pass.isEmpty() && Elapsed.nowMs() < endMs) {
+            nextPassMs = Elapsed.nowMs() + REST_MS;
             pass.removeFirst().run();
         }
     }

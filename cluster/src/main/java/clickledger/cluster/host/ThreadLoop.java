@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.net.Elapsed;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
@@ -48,7 +49,7 @@ final class ThreadLoop implements Loop {
 
     @Override
     public long elapsedMs() {
-        return NodeServices.elapsedMs();
+        return Elapsed.nowMs();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package clickledger.cluster.raft;
 
 import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.net.Elapsed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ final class FollowerLink extends LogAppenderBase {
     private volatile boolean running;
     private volatile boolean resting;
     private volatile long resumeIndex;
-    private volatile long answeredMs = RaftTiming.elapsedMs();
+    private volatile long answeredMs = Elapsed.nowMs();
     private volatile long unfitMs = answeredMs;
     private volatile boolean fit;
     private volatile boolean diskLow;
@@ -106,13 +107,13 @@ final class FollowerLink extends LogAppenderBase {
     }
 
     long silenceMs() {
-        return RaftTiming.elapsedMs() - answeredMs;
+        return Elapsed.nowMs() - answeredMs;
     }
 
     /** For how long the follower has been ready to take over, or -1 if it isn't. */
     long fitForMs() {
         boolean ready = fit && !resting && resumeIndex == 0 && silenceMs() < RaftTiming.MIN_ELECTION_MS;
-        return ready ? RaftTiming.elapsedMs() - unfitMs : -1;
+        return ready ? Elapsed.nowMs() - unfitMs : -1;
     }
 
     boolean diskLow() {
@@ -291,7 +292,7 @@ final class FollowerLink extends LogAppenderBase {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        long nowMs = RaftTiming.elapsedMs();
+        long nowMs = Elapsed.nowMs();
         if (!fit || !answer.fit() || nowMs - answeredMs > RaftTiming.MAX_ELECTION_MS) {
             unfitMs = nowMs;
         }

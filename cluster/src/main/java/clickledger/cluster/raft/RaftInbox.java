@@ -1,6 +1,7 @@
 package clickledger.cluster.raft;
 
 import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.net.Elapsed;
 import clickledger.core.replica.Refusal;
 import java.io.IOException;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -37,7 +38,7 @@ final class RaftInbox implements AutoCloseable {
     private final ThreadPoolExecutor slowLane;
     private final AtomicBoolean appending = new AtomicBoolean();
     private volatile long leaderCommitIndex = -1;
-    private volatile long leaderHeardMs = RaftTiming.elapsedMs();
+    private volatile long leaderHeardMs = Elapsed.nowMs();
 
     RaftInbox(RaftServer.Division division, Promises promises, RaftOwner owner, Backlog backlog) {
         this.division = division;
@@ -61,7 +62,7 @@ final class RaftInbox implements AutoCloseable {
     }
 
     long leaderSilenceMs() {
-        return RaftTiming.elapsedMs() - leaderHeardMs;
+        return Elapsed.nowMs() - leaderHeardMs;
     }
 
     CompletableFuture<RaftCall.Answer> receive(int fromNode, RaftCall call) {
@@ -148,7 +149,7 @@ final class RaftInbox implements AutoCloseable {
                     if (request.getEntriesCount() > 0) {
                         requireTerm(request.getLeaderTerm());
                     }
-                    leaderHeardMs = RaftTiming.elapsedMs();
+                    leaderHeardMs = Elapsed.nowMs();
                     return CompletableFuture.completedFuture(stored(call, request, reply));
                 }));
     }

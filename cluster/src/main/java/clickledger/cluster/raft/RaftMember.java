@@ -2,6 +2,7 @@ package clickledger.cluster.raft;
 
 import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.net.Elapsed;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,9 +52,9 @@ public final class RaftMember implements AutoCloseable {
     private final Fragments fragments = new Fragments();
     private final ClientId proposer = ClientId.randomId();
     private volatile @Nullable ParsedVoters parsed;
-    private long notCandidateMs = RaftTiming.elapsedMs();
+    private long notCandidateMs = Elapsed.nowMs();
     private long lastFlushIndex;
-    private long lastFlushedMs = RaftTiming.elapsedMs();
+    private long lastFlushedMs = Elapsed.nowMs();
 
     /**
      * What a member starts from.
@@ -112,7 +113,7 @@ public final class RaftMember implements AutoCloseable {
      * in an election. For one thread, which asks regularly.
      */
     public boolean isAlive() {
-        long nowMs = RaftTiming.elapsedMs();
+        long nowMs = Elapsed.nowMs();
         if (!division.getInfo().isCandidate()) {
             notCandidateMs = nowMs;
         }
@@ -224,9 +225,9 @@ public final class RaftMember implements AutoCloseable {
         long flushIndex = log().getFlushIndex();
         if (flushIndex != lastFlushIndex || flushIndex + 1 >= log().getNextIndex()) {
             lastFlushIndex = flushIndex;
-            lastFlushedMs = RaftTiming.elapsedMs();
+            lastFlushedMs = Elapsed.nowMs();
         }
-        return RaftTiming.elapsedMs() - lastFlushedMs >= RaftTiming.STALL_MS;
+        return Elapsed.nowMs() - lastFlushedMs >= RaftTiming.STALL_MS;
     }
 
     @Override

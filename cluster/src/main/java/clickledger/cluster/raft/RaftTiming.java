@@ -17,8 +17,4 @@ final class RaftTiming {
     static final long APPEND_TIMEOUT_MS = 5000;
 
     private RaftTiming() {}
-
-    static long elapsedMs() {
-        return System.nanoTime() / 1_000_000;
-    }
 }

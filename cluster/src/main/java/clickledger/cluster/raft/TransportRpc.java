@@ -1,6 +1,7 @@
 package clickledger.cluster.raft;
 
 import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.net.Elapsed;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -40,7 +41,7 @@ final class TransportRpc implements ServerFactory, RaftServerRpc {
     final RaftOwner owner;
     final Set<FollowerLink> links = ConcurrentHashMap.newKeySet();
     private final Promises promises;
-    private volatile long canvassedMs = RaftTiming.elapsedMs();
+    private volatile long canvassedMs = Elapsed.nowMs();
 
     /** Ratis makes this by reflection, from its name. */
     public static final class Type implements RpcType {
@@ -91,7 +92,7 @@ final class TransportRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        canvassedMs = RaftTiming.elapsedMs();
+        canvassedMs = Elapsed.nowMs();
         promises.keepBallot();
         byte[] reply = await(request.getServerRequest(), RaftCall.Kind.VOTE, request.toByteArray());
         // A removed member would close itself on this hint. It learns of its removal by asking the leader instead.

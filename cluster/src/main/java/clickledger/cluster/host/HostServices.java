@@ -9,7 +9,7 @@ import clickledger.cluster.raft.RaftNetwork;
 import clickledger.core.replica.Shards;
 
 /** What all the replicas of a node share. */
-record NodeServices(
+record HostServices(
         NodeConfig config,
         Placement placement,
         Transport transport,
@@ -24,9 +24,5 @@ record NodeServices(
 
     int self() {
         return transport.self();
-    }
-
-    static long elapsedMs() {
-        return System.nanoTime() / 1_000_000;
     }
 }
