@@ -41,6 +41,9 @@ outcome "not stored" 60.
 | product code | schedules | time | result |
 |---|---|---|---|
 | `104dfea`, before tuning | 100,000 | 19 minutes on 8 busy threads | The six failures of the audit above, and no other |
+| `e2160c0`, with retention and backup | 30,000 | 10 minutes on 4 | None failed. Stopped because the click log changed |
+| `e0203b3`, with the followers' shortcut | 60,000 | 23 minutes on 4 | None failed. Stopped because the shortcut was taken out |
+| `89ce8dc`, after tuning | 30,000 | 10 minutes on 4 | None failed. Stopped for lack of time, so no full 100,000 has run on the tuned code |
 
 We expected many more product bugs. The likely reason is that each part had been tested against the same model by itself
 before they met, and that every request was idempotent from the start. The simulation doesn't see Ratis, threads or DuckDB,
