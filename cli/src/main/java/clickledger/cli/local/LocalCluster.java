@@ -247,7 +247,7 @@ public final class LocalCluster {
                 id, HOST + ":" + dialledPort, "http://" + HOST + ":" + httpPort(port, id), Member.ownZone(id));
     }
 
-    private int firstPort() {
+    int firstPort() {
         return URI.create(nodes().getFirst()
                         .config()
                         .definition()

@@ -51,6 +51,8 @@ public final class LocalCommand {
         } else if (LocalCluster.exists(target.directory)) {
             LocalCluster cluster = LocalCluster.open(target.directory);
             requireUnchanged(cluster, creation);
+            requireSame("--nodes", nodes, cluster.nodes().size(), "add nodes with: clickledger nodes add");
+            requireSame("--port", port, cluster.firstPort(), "its ports cannot change");
             cluster.start(Launch.PLAIN);
         } else {
             startNew(LocalCluster.create(target.directory, nodes, port, creation.manualClock, creation.settings));
@@ -90,6 +92,13 @@ public final class LocalCommand {
         } catch (IOException e) {
             cluster.kill();
             throw e;
+        }
+    }
+
+    private void requireSame(String option, int given, int actual, String advice) {
+        if (given != actual
+                && command.commandLine().getParseResult().subcommand().hasMatchedOption(option)) {
+            throw new ConfigException("the cluster has " + option + " " + actual + ", not " + given + "; " + advice);
         }
     }
 
