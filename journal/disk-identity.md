@@ -63,6 +63,24 @@ flip and trying the checksum shows it. `SegmentScanTest` tries every bit and eve
   which that thread wants. We stop the thread first.
 - With a bit flipped in every file, a replica repaired one file for each restart. A second damaged file now has them all read.
 
+## A loss that the fault tests found late
+
+The scenario that puts back a whole machine, configuration included, had passed many times. Then, on a busy machine, B and the
+lagging C made a majority and 3,438 confirmed clicks were lost. Reading the code gave two ways for that to happen; we did not
+establish which one it was, and closed both.
+
+- B asked its peers for their marks once, at its start. If C was starting too and not yet listening, B believed its disk and
+  never asked again. "Every node that knows is out of reach" was meant to last, not to describe one instant.
+- C saved the others' marks only every fifth second, so a kill could take with it the marks that would have exposed B.
+
+| option | verdict |
+|---|---|
+| Wait at the start for all nodes | A bare majority could never restart. |
+| Wait for a majority of the members | In a cluster larger than a shard, that need not include any node of the shard. |
+| **Keep asking, and carry no Raft message to or from a node until it has answered and doesn't contradict us** | Chosen. Whoever makes a majority with an old disk has been asked first. It adds up to 0.2 s when a node returns. |
+
+Marks are now saved every second. The test is unchanged.
+
 ## Directory fsync
 
 A follower under `strace -f -y -e trace=fsync,fdatasync,rename` while its leader is killed. The two `fsync(current)` calls are ours:

@@ -76,7 +76,7 @@ public final class RaftHost implements ReplicaHost {
                 transport,
                 peers,
                 shards,
-                new RaftNetwork(transport, workers.blocking()),
+                new RaftNetwork(identity.vetting(), workers.blocking()),
                 identity,
                 new DiskSpace(config.dataDir(), config.settings().get(Setting.DISK_RESERVE)),
                 new Incidents(),
@@ -174,6 +174,7 @@ public final class RaftHost implements ReplicaHost {
             }
         }
         chores.execute(this::judgeDisk);
+        every(200, () -> services.identity().consultLatecomers(memberIds()));
         every(1000, this::spreadMarks);
         every(500, services.space()::measure);
         every(1000, this::findLostReplicas);
@@ -208,8 +209,7 @@ public final class RaftHost implements ReplicaHost {
     /** No replica starts before the others have been asked about this disk. */
     private void judgeDisk() {
         DiskIdentity identity = services.identity();
-        identity.consult(
-                services.peers().directory().members().stream().map(Member::id).toList());
+        identity.consult(memberIds());
         try {
             if (!identity.isBlank() || foundReplicas()) {
                 diskJudged.complete(Done.DONE);
@@ -272,6 +272,10 @@ public final class RaftHost implements ReplicaHost {
                 .flatMap(node -> node.replicas().stream())
                 .filter(replica -> replica.leading() && replica.voters().contains(services.self()))
                 .forEach(replica -> keep(replica.shard(), false));
+    }
+
+    private List<Integer> memberIds() {
+        return services.peers().directory().members().stream().map(Member::id).toList();
     }
 
     private boolean isFounder(ShardId shard) {

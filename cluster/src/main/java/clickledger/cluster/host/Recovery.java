@@ -130,6 +130,7 @@ final class Recovery {
             Optional<PeerId> stored = folder.readIdentity();
             if (stored.isEmpty()) {
                 LOG.info("{} has no log on this disk, and joins as a newcomer", shard);
+                services.identity().vetting().disown(shard);
                 return Optional.empty();
             }
             LogFolder.Contents contents = folder.log().recover(manifest == null ? null : manifest.base(), mark);
@@ -145,6 +146,7 @@ final class Recovery {
             objection = e.getMessage();
         }
         LOG.warn("{} gives up its vote and joins as a newcomer: {}", shard, objection);
+        services.identity().vetting().disown(shard);
         return Optional.empty();
     }
 

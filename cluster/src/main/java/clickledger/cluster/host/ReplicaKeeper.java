@@ -124,6 +124,7 @@ final class ReplicaKeeper {
                         inTransit = true;
                         folder.delete();
                         services.identity().mark(shard).reset(null);
+                        services.identity().vetting().disown(shard);
                         return;
                     }
                 }

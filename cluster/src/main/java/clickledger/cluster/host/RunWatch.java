@@ -64,6 +64,7 @@ final class RunWatch {
     }
 
     private void checkStanding() {
+        services.identity().vetting().objection(run.shard).ifPresent(why -> run.end(new Ending.Retired(why)));
         boolean votes = member.voters().contains(member.self());
         if (votes) {
             recovery.joined();

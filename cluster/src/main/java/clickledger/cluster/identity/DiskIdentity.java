@@ -34,15 +34,14 @@ public final class DiskIdentity implements AutoCloseable {
     private static final String LABEL_FILE = "disk.label";
     private static final int FORMAT = 1;
     private static final long TIMEOUT_MS = 1000;
-    private static final int ROUNDS_PER_WITNESS_SAVE = 5;
 
     private final Transport transport;
     private final Path labelFile;
     private final MarkFile marks;
     private final Witness witness;
+    private final Vetting vetting;
     private volatile Label label;
     private volatile Map<Integer, Testimony> heardAtStart = Map.of();
-    private long rounds;
 
     /** @param blank true until it is settled whether this disk founds the node's replicas */
     record Label(String clusterId, int node, long diskId, boolean blank) {}
@@ -60,6 +59,11 @@ public final class DiskIdentity implements AutoCloseable {
         label = readOrCreateLabel(config);
         witness = new Witness(config.configDir());
         marks = new MarkFile(config.configDir(), config.spec().allShards());
+        vetting = new Vetting(transport);
+        transport.serve(
+                Witness.Ask.class,
+                (from, ask) ->
+                        CompletableFuture.completedFuture(witness.hear(from, new Attest(ask.diskId(), List.of()))));
         transport.serve(Attest.class, (from, attest) -> {
             Testimony testimony = witness.hear(from, attest);
             // A starting node states no marks, and may found its replicas on the strength of this answer.
@@ -92,7 +96,23 @@ public final class DiskIdentity implements AutoCloseable {
                         .thenAccept(testimony -> heard.put(node, testimony)))
                 .toList();
         answers.forEach(answer -> answer.exceptionally(_ -> null).join());
+        heard.forEach(vetting::heard);
         heardAtStart = heard;
+    }
+
+    /** Asks those of the nodes that have never answered. It doesn't wait. */
+    public void consultLatecomers(Collection<Integer> nodes) {
+        for (int node : nodes) {
+            if (node != transport.self() && !vetting.hasHeard(node)) {
+                transport
+                        .call(node, new Witness.Ask(label.diskId()), TIMEOUT_MS)
+                        .thenAccept(testimony -> vetting.heard(node, testimony));
+            }
+        }
+    }
+
+    public Vetting vetting() {
+        return vetting;
     }
 
     /**
@@ -123,10 +143,7 @@ public final class DiskIdentity implements AutoCloseable {
                 .get()
                 .filter(mark -> mark.incarnation() != onDisk.incarnation() || mark.isAheadOf(onDisk))
                 .map(mark -> "the disk holds " + onDisk + ", but the mark beside the configuration is " + mark);
-        return local.or(() -> heardAtStart.entrySet().stream()
-                .filter(testimony -> testimony.getValue().contradicts(shard, onDisk))
-                .findFirst()
-                .map(testimony -> "node " + testimony.getKey() + " has seen it further than " + onDisk));
+        return local.or(() -> vetting.believe(shard, onDisk));
     }
 
     /**
@@ -138,14 +155,12 @@ public final class DiskIdentity implements AutoCloseable {
         List<ShardMark> stated = new ArrayList<>();
         committed.forEach((shard, mark) -> stated.add(new ShardMark(shard, mark)));
         for (int node : fellows) {
-            if (node != transport.self() && !stated.isEmpty()) {
+            if (vetting.hasHeard(node) && !stated.isEmpty()) {
                 transport.call(node, new Attest(label.diskId(), stated), TIMEOUT_MS);
             }
         }
         marks.sync();
-        if (rounds++ % ROUNDS_PER_WITNESS_SAVE == 0) {
-            witness.save();
-        }
+        witness.save();
     }
 
     @Override

@@ -28,6 +28,9 @@ final class Witness {
     /** A node's statement of its disk and progress. It is answered with all that the witness knows of that node. */
     record Attest(long diskId, List<ShardMark> marks) implements Request<Testimony> {}
 
+    /** Asks the same as an {@link Attest} with no marks, but the answer need not be on disk, which may be full. */
+    record Ask(long diskId) implements Request<Testimony> {}
+
     record ShardMark(ShardId shard, Mark mark) {}
 
     /**
