@@ -23,3 +23,5 @@ So its capacity was 850,000 to 900,000 attempts/s, about that of Kafka and Flink
 The ten-minute run at 25,000 attempts/s (`--scale 0.1 --duration 10m`) was made on a machine crowded with other work. It held
 the rate and was exact, with 82.8 µs an attempt and a freshness p99 of 2.6 s. Its confirmation p99 was 186 ms, **a miss** of the
 50 ms target. It was not repeated on an idle machine with this commit.
+
+A later run, on a faster machine of the same kind and after 45 s of warm-up, held 1,000,000/s for 30 s: 8.8 µs, p99 1,236 ms, exact.
