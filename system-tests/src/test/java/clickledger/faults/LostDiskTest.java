@@ -76,16 +76,33 @@ class LostDiskTest {
     @Test
     void anOldImageOfAWholeMachineMakesNoMajorityWithANodeThatLags() throws Exception {
         new Scenario("hard-case-image", 304).check(trial -> {
-            Path machine = trial.machines.node(B).directory();
-            Path old = copy(trial, B, machine);
-            trial.recover();
-            Patience.hold(3000);
-            confirmWithoutC(trial);
-            trial.machines.kill(B);
-            Disks.mirror(old.resolve("data"), machine.resolve("data"));
-            Disks.mirror(old.resolve("config"), machine.resolve("config"));
+            putBackAnImageOfB(trial);
             expectNoMajorityOfBAndC(trial);
         });
+    }
+
+    /** B has started, and found nobody to ask about its disk, before C is there. */
+    @Test
+    void anOldImageThatStartsFirstMakesNoMajorityWithANodeThatLags() throws Exception {
+        new Scenario("hard-case-image-first", 306).check(trial -> {
+            putBackAnImageOfB(trial);
+            trial.machines.isolate(A);
+            trial.machines.start(B);
+            trial.shards(B);
+            Patience.hold(5000);
+            expectNoMajorityOfBAndC(trial);
+        });
+    }
+
+    private static void putBackAnImageOfB(Trial trial) throws IOException {
+        Path machine = trial.machines.node(B).directory();
+        Path old = copy(trial, B, machine);
+        trial.recover();
+        Patience.hold(3000);
+        confirmWithoutC(trial);
+        trial.machines.kill(B);
+        Disks.mirror(old.resolve("data"), machine.resolve("data"));
+        Disks.mirror(old.resolve("config"), machine.resolve("config"));
     }
 
     private static void confirmWithoutC(Trial trial) {
