@@ -44,6 +44,15 @@ changed that; the first three rows are from reading, and were not reproduced on 
 Its faults on disk are in [disk-identity.md](disk-identity.md). Knowing all this, MicroRaft over a log of our own would have been a
 fair choice: we wrote the transport, the catch-up and the log checks anyway.
 
+## A change of voters that came undone
+
+A fault test removed a node while another was cut off. The second node caught up, won an election, and wrote the *old* voters into
+the log again, which would have allowed two majorities. Ratis forgets, on each append, all changes of voters from that append's first
+index on, and takes back only those that the append carries. A late repeat of earlier entries therefore leaves the log whole and the
+voters in memory stale. We reproduced that in `RaftInboxTest`; that it is what happened in the failed run is inferred from its logs.
+Refusing such repeats would stall a new leader that resends a long tail in pieces, so they now go to Ratis as heartbeats and are
+acknowledged by us. The fault test is unchanged.
+
 ## The cost of an entry
 
 `experiments/EntryCost.java` on a quiet 32-core EPYC VM: 50 KB entries at 100 a second over three replicas. Medians of three

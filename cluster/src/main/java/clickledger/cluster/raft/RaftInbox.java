@@ -136,8 +136,7 @@ final class RaftInbox implements AutoCloseable {
         if (truncates) {
             promises.beforeTruncating(conflictIndex);
         }
-        return ((RaftServerAsynchronousProtocol) division)
-                .appendEntriesAsync(request)
+        return handToRatis(request)
                 .thenCompose(reply -> attempt(() -> {
                     if (truncates) {
                         promises.afterTruncating();
@@ -152,6 +151,32 @@ final class RaftInbox implements AutoCloseable {
                     leaderHeardMs = Elapsed.nowMs();
                     return CompletableFuture.completedFuture(stored(call, request, reply));
                 }));
+    }
+
+    /**
+     * On every append Ratis forgets the changes of voters from its first entry on, and takes back only those that it
+     * carries. So a repeat of entries from the middle of the log goes in as a heartbeat that names the last of them.
+     */
+    private CompletableFuture<AppendEntriesReplyProto> handToRatis(AppendEntriesRequestProto request)
+            throws IOException {
+        RaftServerAsynchronousProtocol ratis = (RaftServerAsynchronousProtocol) division;
+        TermIndex last = request.getEntriesCount() == 0
+                ? null
+                : TermIndex.valueOf(request.getEntriesList().getLast());
+        if (last == null || last.getIndex() + 1 >= log().getNextIndex() || !log().contains(last)) {
+            return ratis.appendEntriesAsync(request);
+        }
+        return ratis.appendEntriesAsync(request.toBuilder()
+                        .clearEntries()
+                        .setPreviousLog(last.toProto())
+                        .build())
+                .thenApply(reply -> reply.getResult() == AppendResult.SUCCESS
+                        ? reply.toBuilder()
+                                .setIsHearbeat(false)
+                                .setMatchIndex(last.getIndex())
+                                .setNextIndex(last.getIndex() + 1)
+                                .build()
+                        : reply);
     }
 
     /**

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -88,18 +89,41 @@ class RaftInboxTest {
                 .withMessageContaining("has left term 1");
     }
 
+    /** Otherwise the old voters could elect a leader beside the new ones. */
+    @Test
+    void aRepeatedAppendDoesNotUndoALaterChangeOfVoters() {
+        PeerId added = new PeerId(4, 4);
+        RaftConfigurationProto.Builder voters = RaftConfigurationProto.newBuilder();
+        RaftMember.raftPeers(List.of(FOLLOWER, LEADER, added))
+                .forEach(peer -> voters.addPeers(peer.getRaftPeerProto()));
+        appendFirstEntry().join();
+        append(LogEntryProto.newBuilder().setIndex(1).setConfigurationEntry(voters))
+                .join();
+        assertThat(member.voters().contains(added)).isTrue();
+
+        AppendEntriesReplyProto again = appendFirstEntry().join();
+
+        assertThat(member.voters().contains(added)).isTrue();
+        assertThat(again.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+        assertThat(again.getMatchIndex()).isZero();
+    }
+
     private CompletableFuture<AppendEntriesReplyProto> appendFirstEntry() {
-        byte[] request = AppendEntriesRequestProto.newBuilder()
+        return append(LogEntryProto.newBuilder()
+                .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("a click"))));
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> append(LogEntryProto.Builder entry) {
+        AppendEntriesRequestProto.Builder append = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(from(LEADER))
                 .setLeaderTerm(1)
                 .setLeaderCommit(-1)
-                .addEntries(LogEntryProto.newBuilder()
-                        .setTerm(1)
-                        .setIndex(0)
-                        .setStateMachineLogEntry(
-                                StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("a click"))))
-                .build()
-                .toByteArray();
+                .addEntries(entry.setTerm(1));
+        if (entry.getIndex() > 0) {
+            append.setPreviousLog(TermIndexProto.newBuilder().setTerm(1).setIndex(entry.getIndex() - 1));
+        }
+        byte[] request = append.build().toByteArray();
         return member.inbox
                 .receive(LEADER.node(), new RaftCall(SHARD, RaftCall.Kind.APPEND, request, -1, 0))
                 .thenApply(
