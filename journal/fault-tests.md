@@ -30,7 +30,7 @@ a sound history. Both run in every build.
 | A node repaired one damaged index file for each restart, 3 s apart | `flipped-files`: not ready after three minutes, with about 40 segments | Checking all files after a second damaged one |
 | A zone such as `+08:31:22` was accepted, and its second period never sealed | A trial of `RemoteCheck`. No wrong total was sealed | Refusing a zone whose days begin inside a minute |
 
-The first two show how little one pass proves. Nor did these tests find the lost commit that "Don't acknowledge entries that a
+[The final round](#the-final-round) found a fifth. The first two show how little one pass proves. Nor did these tests find the lost commit that "Don't acknowledge entries that a
 vote has overtaken" mends, though all the local soaks below ran with it.
 
 One test was wrong, and was corrected before it first landed: it expected two nodes of five to serve nothing, though with three
@@ -95,4 +95,5 @@ have majorities that don't meet, so it could lose clicks. The likely cause is th
 append's first index on, even if the append only repeats entries that the log holds, and so truncates nothing. That is read from
 the logs and from Ratis's code.
 
-**It was open when this was written**, and the test was not run again.
+`RaftInboxTest` then reproduced that behaviour, and such a repeat [now reaches Ratis as a heartbeat](replication-library.md#a-change-of-voters-that-came-undone).
+The scenario is unchanged. The mending came after every run on this page, so none of them vouches for it.
