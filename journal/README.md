@@ -11,9 +11,8 @@ describes the product as it is. "The trials" are small programs that timed singl
 | Counting | [Salting hot ads](salting.md) · [Watermarks](watermarks.md) · [Ledger storage](ledger-storage.md) · [Verdicts](verdicts.md) · [Fraud rules](fraud-rules.md) |
 | Billing | [The archive](archive.md) · [The recount](recount.md) · [Sealing](sealing.md) · [Finding a revision's clicks](explaining.md) · [The console](console.md) |
 | Staying up | [The replication library](replication-library.md) · [Disk identity](disk-identity.md) · [Changing the nodes](membership.md) · [Backup](backup.md) · [Retention](retention.md) |
-| [Scale](scale.md) | What has run at size, and what should break first |
 | Checking | [The simulation](simulation.md) · [The fault tests](fault-tests.md) · [The load generator and the client](load-generator.md) |
-| Speed | [The baseline](baseline.md) · [Step by step](speed.md) · [The click path](click-path-speed.md) |
+| Speed | [The baseline](baseline.md) · [Step by step](speed.md) · [The click path](click-path-speed.md) · [Scale](scale.md) |
 
 [experiments/](experiments/) has the scripts behind some of the figures, and designs that were built and lost. None of it is part
 of the build.
