@@ -96,4 +96,5 @@ append's first index on, even if the append only repeats entries that the log ho
 the logs and from Ratis's code.
 
 `RaftInboxTest` then reproduced that behaviour, and such a repeat [now reaches Ratis as a heartbeat](replication-library.md#a-change-of-voters-that-came-undone).
-The scenario is unchanged. The mending came after every run on this page, so none of them vouches for it.
+The scenario is unchanged. After that mending all the tests on one machine passed, once. The soaks and the runs on separate
+machines came before it, so they do not vouch for it.
