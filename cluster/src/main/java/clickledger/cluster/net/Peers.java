@@ -6,10 +6,12 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,14 +26,14 @@ import org.jspecify.annotations.Nullable;
  * needs no quorum. Apart from the clocks it gives hints only; a wrong one costs a retry.
  */
 public final class Peers {
-    private static final long MIN_INTERVAL_MS = 500;
-    private static final long INTERVAL_PER_NODE_MS = 20;
+    private static final long ROUND_MS = 500;
     private static final long TIMEOUT_MS = 2000;
 
     private final PeerTransport transport;
     private final Directory directory;
     private final InstantSource wallClock;
     private final ClockGuard clockGuard;
+    private final Rounds rounds;
     private final long bootId = ThreadLocalRandom.current().nextLong();
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> answering = new ConcurrentHashMap<>();
@@ -65,7 +67,11 @@ public final class Peers {
         this.directory = directory;
         this.wallClock = wallClock;
         clockGuard = new ClockGuard(transport.self(), wallClock, Elapsed::nowMs);
+        rounds = new Rounds(transport.self());
         transport.serve(Heartbeat.class, (from, heartbeat) -> {
+            if (!isUp(from)) {
+                rounds.include(from);
+            }
             note(from, heartbeat);
             return CompletableFuture.completedFuture(ownHeartbeat());
         });
@@ -83,7 +89,7 @@ public final class Peers {
         if (announcing.compareAndSet(false, true) && !transport.timers().isShutdown()) {
             transport.timers().execute(() -> {
                 announcing.set(false);
-                beat();
+                beat(peerIds(), ownHeartbeat());
             });
         }
     }
@@ -129,20 +135,23 @@ public final class Peers {
     }
 
     private void beatForever() {
-        long intervalMs = Math.max(
-                MIN_INTERVAL_MS, INTERVAL_PER_NODE_MS * directory.members().size());
-        transport.timers().schedule(this::beatForever, intervalMs, TimeUnit.MILLISECONDS);
-        beat();
+        transport.timers().schedule(this::beatForever, ROUND_MS, TimeUnit.MILLISECONDS);
+        Heartbeat own = ownHeartbeat();
+        Set<Integer> fellows = new HashSet<>();
+        own.replicas().forEach(replica -> fellows.addAll(replica.voters()));
+        beat(rounds.next(peerIds(), fellows), own);
     }
 
-    private void beat() {
-        Heartbeat own = ownHeartbeat();
+    private void beat(List<Integer> nodes, Heartbeat own) {
         note(self(), own);
-        for (Member member : directory.members()) {
-            if (member.id() != self()) {
-                ping(member.id(), own);
-            }
-        }
+        nodes.forEach(node -> ping(node, own));
+    }
+
+    private List<Integer> peerIds() {
+        return directory.members().stream()
+                .map(Member::id)
+                .filter(node -> node != self())
+                .toList();
     }
 
     private void ping(int node, Heartbeat own) {
