@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
 final class LoadOptions {
     private static final double PEAK_AT_FULL_SCALE = 250_000;
     private static final int USUAL_MAX_CONNECTIONS = 3_072;
+    private static final double SECONDS_UNDER_WAY = 0.3;
     private static final int READ_CONNECTIONS = 512;
     private static final int SPARE_FILES = 256;
     private static final int REAL_CLOCK_BUFFER_BYTES = 256 << 20;
@@ -98,7 +99,7 @@ final class LoadOptions {
     @Option(
             names = "--connections",
             paramLabel = "N",
-            description = "Use exactly this many, in turn (as needed, up to 3,072).")
+            description = "Use exactly this many, in turn (as needed, up to 3,072 or 0.3 s of requests).")
     @Nullable
     Integer connections;
 
@@ -185,8 +186,8 @@ final class LoadOptions {
     }
 
     private ClientOptions writer(ClusterOptions cluster, boolean manualClock) throws IOException {
-        int maxConnections = connections == null ? USUAL_MAX_CONNECTIONS : connections;
         long possible = Processes.maxOpenFiles() - READ_CONNECTIONS - SPARE_FILES;
+        int maxConnections = connections == null ? usualMaxConnections(possible) : connections;
         if (connections != null && connections > possible) {
             throw new IllegalArgumentException("the limit on open files allows " + possible
                     + " connections; raise it with ulimit -n, or share them among --parts");
@@ -199,6 +200,12 @@ final class LoadOptions {
                 .connections(connections == null ? 0 : connections, maxConnections)
                 .bufferBytes(bufferBytes)
                 .writeTimeout(WRITE_TIMEOUT);
+    }
+
+    /** A connection carries one request at a time, so too few would cap the rate whenever answers are slow. */
+    private int usualMaxConnections(long possible) {
+        long wanted = Math.round(peak() / parts / requestSize * SECONDS_UNDER_WAY);
+        return (int) Math.max(USUAL_MAX_CONNECTIONS, Math.min(wanted, possible));
     }
 
     /** A pair of threads is good for about 1.5 million attempts or 25,000 requests a second. */

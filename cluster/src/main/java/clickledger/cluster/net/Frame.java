@@ -4,41 +4,87 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Refusal;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.codec.MessageToByteEncoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.DatabindContext;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.module.SimpleModule;
 
 /**
- * One message between nodes: its length, a CRC-32C of the rest, the call's number, the record's class name behind a
- * one-byte length, and the record as CBOR.
+ * One message between nodes. {@link FrameCodec} puts it on a connection.
+ *
+ * @param head the call's number, the record's class name behind a one-byte length, and the record as CBOR
+ * @param payloads the record's long byte arrays, for which the CBOR has only their positions in this list. They are the
+ *     record's own arrays at both ends, so bulk data is copied once into a socket's buffer and once out of it.
  */
-record Frame(long callId, String type, byte[] body) {
-    private static final int MAX_BYTES = 128 << 20;
-    private static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES + 1;
+record Frame(byte[] head, List<byte[]> payloads) {
+    static final int MAX_BYTES = 128 << 20;
+
+    private static final int SHORTEST_PAYLOAD_BYTES = 1 << 10;
+    private static final int TYPE_OFFSET = Long.BYTES + 1;
     private static final Map<String, Class<?>> RECORDS = new ConcurrentHashMap<>();
+    private static final ObjectMapper CBOR = Wire.builder()
+            .disable(DeserializationFeature.WRAP_EXCEPTIONS)
+            .addModule(new SimpleModule()
+                    .addSerializer(byte[].class, new BytesWriter())
+                    .addDeserializer(byte[].class, new BytesReader())
+                    .addSerializer(Nested.class, new NestedWriter())
+                    .addDeserializer(Nested.class, new NestedReader()))
+            .build();
+
+    /** A message of any type as a component of another. */
+    record Nested(Object message) {}
 
     static Frame of(long callId, Object message) {
-        Frame frame = new Frame(callId, message.getClass().getName(), Wire.encode(message));
+        List<byte[]> payloads = new ArrayList<>();
+        byte[] type = message.getClass().getName().getBytes(US_ASCII);
+        byte[] cbor = CBOR.writer().withAttribute(Frame.class, payloads).writeValueAsBytes(message);
+        ByteBuffer head = ByteBuffer.allocate(TYPE_OFFSET + type.length + cbor.length)
+                .putLong(callId)
+                .put((byte) type.length)
+                .put(type)
+                .put(cbor);
+        Frame frame = new Frame(head.array(), payloads);
         if (frame.sizeBytes() > MAX_BYTES) {
-            throw new Refusal(Refusal.Code.INVALID, frame.type + " is too large to send: " + frame.sizeBytes());
+            throw new Refusal(
+                    Refusal.Code.INVALID, message.getClass().getName() + " is too large to send: " + frame.sizeBytes());
         }
         return frame;
     }
 
-    static void addCodec(ChannelPipeline pipeline) {
-        pipeline.addLast(new Decoder(), new Encoder());
+    long callId() {
+        return ByteBuffer.wrap(head).getLong();
+    }
+
+    Object message() {
+        int typeLength = Byte.toUnsignedInt(head[Long.BYTES]);
+        int cborOffset = TYPE_OFFSET + typeLength;
+        return CBOR.readerFor(recordClass(new String(head, TYPE_OFFSET, typeLength, US_ASCII)))
+                .withAttribute(Frame.class, payloads)
+                .readValue(head, cborOffset, head.length - cborOffset);
+    }
+
+    long sizeBytes() {
+        long bytes = head.length;
+        for (byte[] payload : payloads) {
+            bytes += payload.length;
+        }
+        return bytes;
     }
 
     /** Only this program's own records can be named from the network. */
-    static Class<?> recordClass(String name) {
+    private static Class<?> recordClass(String name) {
         return RECORDS.computeIfAbsent(name, _ -> {
             try {
                 Class<?> type = Class.forName(name, false, Frame.class.getClassLoader());
@@ -52,60 +98,50 @@ record Frame(long callId, String type, byte[] body) {
         });
     }
 
-    Object message() {
-        return Wire.decode(body, recordClass(type));
+    @SuppressWarnings("unchecked") // Only this class sets the attribute.
+    private static List<byte[]> payloadsOf(DatabindContext context) {
+        return (List<byte[]>) context.getAttribute(Frame.class);
     }
 
-    int sizeBytes() {
-        return HEADER_BYTES + type.length() + body.length;
-    }
-
-    private static int checksum(ByteBuf bytes, int from) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes.nioBuffer(from, bytes.writerIndex() - from));
-        return (int) crc.getValue();
-    }
-
-    private static final class Encoder extends MessageToByteEncoder<Frame> {
-        Encoder() {
-            super(Frame.class);
-        }
-
+    private static final class BytesWriter extends ValueSerializer<byte[]> {
         @Override
-        protected ByteBuf allocateBuffer(ChannelHandlerContext context, Frame frame, boolean preferDirect) {
-            return context.alloc().ioBuffer(frame.sizeBytes());
-        }
-
-        @Override
-        protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) {
-            out.writeInt(frame.sizeBytes() - Integer.BYTES).writeInt(0).writeLong(frame.callId);
-            out.writeByte(frame.type.length()).writeCharSequence(frame.type, US_ASCII);
-            out.writeBytes(frame.body);
-            out.setInt(Integer.BYTES, checksum(out, 2 * Integer.BYTES));
-        }
-    }
-
-    private static final class Decoder extends LengthFieldBasedFrameDecoder {
-        Decoder() {
-            super(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-        }
-
-        @Override
-        protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
-            ByteBuf bytes = (ByteBuf) super.decode(context, in);
-            if (bytes == null) {
-                return null;
+        public void serialize(byte[] bytes, JsonGenerator cbor, SerializationContext context) {
+            if (bytes.length < SHORTEST_PAYLOAD_BYTES) {
+                cbor.writeBinary(bytes);
+            } else {
+                List<byte[]> payloads = payloadsOf(context);
+                cbor.writeNumber(payloads.size());
+                payloads.add(bytes);
             }
-            try {
-                if (bytes.readInt() != checksum(bytes, bytes.readerIndex())) {
-                    throw new CorruptedFrameException("a message fails its checksum");
-                }
-                long callId = bytes.readLong();
-                String type = bytes.readString(bytes.readUnsignedByte(), US_ASCII);
-                return new Frame(callId, type, ByteBufUtil.getBytes(bytes));
-            } finally {
-                bytes.release();
-            }
+        }
+    }
+
+    private static final class BytesReader extends ValueDeserializer<byte[]> {
+        @Override
+        public byte[] deserialize(JsonParser cbor, DeserializationContext context) {
+            return cbor.hasToken(JsonToken.VALUE_NUMBER_INT)
+                    ? payloadsOf(context).get(cbor.getIntValue())
+                    : cbor.getBinaryValue();
+        }
+    }
+
+    private static final class NestedWriter extends ValueSerializer<Nested> {
+        @Override
+        public void serialize(Nested nested, JsonGenerator cbor, SerializationContext context) {
+            cbor.writeStartArray().writeString(nested.message().getClass().getName());
+            context.writeValue(cbor, nested.message());
+            cbor.writeEndArray();
+        }
+    }
+
+    private static final class NestedReader extends ValueDeserializer<Nested> {
+        @Override
+        public Nested deserialize(JsonParser cbor, DeserializationContext context) {
+            Class<?> type = recordClass(cbor.nextStringValue());
+            cbor.nextToken();
+            Nested nested = new Nested(context.readValue(cbor, type));
+            cbor.nextToken();
+            return nested;
         }
     }
 }

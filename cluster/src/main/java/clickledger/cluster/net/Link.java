@@ -95,7 +95,7 @@ final class Link {
                         if (tls != null) {
                             opened.pipeline().addLast(tls.newHandler(opened.alloc()));
                         }
-                        Frame.addCodec(opened.pipeline());
+                        FrameCodec.addForCaller(opened);
                         opened.pipeline().addLast(new Answers());
                     }
                 })
@@ -121,7 +121,7 @@ final class Link {
         Frame frame = call.unsent;
         if (frame != null) {
             call.unsent = null;
-            int sizeBytes = frame.sizeBytes();
+            long sizeBytes = frame.sizeBytes();
             to.writeAndFlush(frame).addListener(_ -> unsentBytes.addAndGet(-sizeBytes));
         }
     }

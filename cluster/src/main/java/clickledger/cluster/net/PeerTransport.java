@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +38,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private final Directory directory;
     private final @Nullable Tls tls;
     private final EventLoopGroup threads;
+    private final Deadlines deadlines = new Deadlines();
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
     private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new ConcurrentHashMap<>();
 
@@ -52,7 +52,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
         this.clusterId = clusterId;
         this.directory = directory;
         this.tls = tls;
-        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+        // Few, so that messages which arrive together are read in one wake-up.
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
         threads = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("peer", true), NioIoHandler.newFactory());
     }
@@ -68,7 +69,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
                         if (tls != null) {
                             accepted.pipeline().addLast(tls.server().newHandler(accepted.alloc()));
                         }
-                        Frame.addCodec(accepted.pipeline());
+                        FrameCodec.addForCallee(accepted);
                         accepted.pipeline().addLast(new Requests());
                     }
                 })
@@ -115,12 +116,20 @@ public final class PeerTransport implements Transport, AutoCloseable {
 
     /** Makes an answer that is worked out on this node fail as a remote one would: with a refusal, and in time. */
     CompletableFuture<?> bounded(CompletableFuture<?> answer, long timeoutMs) {
-        return answer.copy()
-                .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        failure instanceof TimeoutException
-                                ? new Refusal(Refusal.Code.UNKNOWN, "node " + self + " did not answer in time")
-                                : refusal(failure)));
+        CompletableFuture<Object> bounded = new CompletableFuture<>();
+        answer.whenComplete((value, failure) -> {
+            if (failure == null) {
+                bounded.complete(value);
+            } else {
+                bounded.completeExceptionally(refusal(failure));
+            }
+        });
+        deadlines.unlessDone(
+                bounded,
+                timeoutMs,
+                () -> bounded.completeExceptionally(
+                        new Refusal(Refusal.Code.UNKNOWN, "node " + self + " did not answer in time")));
+        return bounded;
     }
 
     /** For short tasks that never block. */
@@ -199,6 +208,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
         }
 
         private int greet(Object message) {
+            if (message instanceof Hello hello && hello.protocol() != Hello.PROTOCOL) {
+                throw new IllegalStateException("node " + hello.fromNode() + " speaks protocol " + hello.protocol()
+                        + " and this node " + Hello.PROTOCOL + "; they must run the same release");
+            }
             if (message instanceof Hello hello
                     && hello.equals(new Hello(Hello.PROTOCOL, clusterId, hello.fromNode(), self))) {
                 return hello.fromNode();

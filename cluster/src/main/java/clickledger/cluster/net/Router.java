@@ -1,7 +1,6 @@
 package clickledger.cluster.net;
 
 import clickledger.cluster.host.ReplicaHost;
-import clickledger.core.io.Wire;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -25,15 +24,23 @@ public final class Router implements Shards {
     private volatile @Nullable ReplicaHost host;
 
     /** A request for another node's replica. */
-    record ToReplica(ShardId shard, String type, byte[] body, Lane lane) implements Request<Object> {}
+    record ToReplica(ShardId shard, Frame.Nested nested) implements Request<Object> {
+        Request<?> request() {
+            return (Request<?>) nested.message();
+        }
+
+        @Override
+        public Lane lane() {
+            return request().lane();
+        }
+    }
 
     public Router(PeerTransport transport, Peers peers) {
         this.transport = transport;
         this.peers = peers;
-        transport.serve(ToReplica.class, (_, message) -> {
-            Request<?> request = (Request<?>) Wire.decode(message.body(), Frame.recordClass(message.type()));
-            return handleHere(message.shard(), request).thenApply(answer -> answer);
-        });
+        transport.serve(
+                ToReplica.class,
+                (_, message) -> handleHere(message.shard(), message.request()).thenApply(answer -> answer));
         peers.onLeadersChanged(() -> unanswered.forEach(LeaderCall::followLeader));
     }
 
@@ -57,7 +64,7 @@ public final class Router implements Shards {
         if (node == transport.self()) {
             return (CompletableFuture<R>) transport.bounded(handleHere(shard, request), timeoutMs);
         }
-        ToReplica message = new ToReplica(shard, request.getClass().getName(), Wire.encode(request), request.lane());
+        ToReplica message = new ToReplica(shard, new Frame.Nested(request));
         return (CompletableFuture<R>) transport.call(node, message, timeoutMs);
     }
 

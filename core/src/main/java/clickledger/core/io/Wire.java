@@ -11,12 +11,16 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  * Bulk data goes in {@code byte[]} components.
  */
 public final class Wire {
-    private static final ObjectMapper CBOR = CBORMapper.builder()
-            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
-            .build();
+    private static final ObjectMapper CBOR = builder().build();
 
     private Wire() {}
+
+    /** These rules, for a mapper that adds its own. */
+    public static CBORMapper.Builder builder() {
+        return CBORMapper.builder()
+                .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY);
+    }
 
     public static byte[] encode(Object value) {
         return CBOR.writeValueAsBytes(value);

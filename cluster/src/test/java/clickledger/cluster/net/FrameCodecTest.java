@@ -1,0 +1,119 @@
+package clickledger.cluster.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.io.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class FrameCodecTest {
+    private final Random random = new Random(1);
+
+    record Inner(List<byte[]> pieces, long[] numbers) {}
+
+    record Outer(byte[] first, Frame.Nested inner, String last) {}
+
+    @Test
+    void messagesArriveWholeHoweverTheBytesAreCut() {
+        int[] lengths = {0, 1, 1_023, 1_024, (128 << 10) - 8, 128 << 10, 300_000};
+        Inner inner = new Inner(IntStream.of(lengths).mapToObj(this::bytes).toList(), new long[] {1, -2});
+        Outer sent = new Outer(bytes(5_000), new Frame.Nested(inner), "end");
+        byte[] stream = encode(Frame.of(7, sent), Frame.of(8, sent));
+
+        for (int longestCut : new int[] {9, 5_000, stream.length}) {
+            EmbeddedChannel receiver = caller();
+            for (int at = 0, cut; at < stream.length; at += cut) {
+                cut = Math.min(stream.length - at, 1 + random.nextInt(longestCut));
+                receiver.writeInbound(Unpooled.wrappedBuffer(stream, at, cut));
+            }
+            for (long callId = 7; callId <= 8; callId++) {
+                Frame frame = receiver.readInbound();
+                assertThat(frame.callId()).isEqualTo(callId);
+                assertThat(Wire.encode(frame.message())).isEqualTo(Wire.encode(sent));
+            }
+        }
+    }
+
+    @Test
+    void noFlippedBitYieldsAMessage() {
+        Outer sent = new Outer(bytes(1_024), new Frame.Nested(new Hello(1, "c", 1, 2)), "end");
+        byte[] stream = encode(Frame.of(7, sent));
+        for (int bit = 0; bit < 8 * stream.length; bit++) {
+            byte[] damaged = stream.clone();
+            damaged[bit / 8] ^= (byte) (1 << bit % 8);
+            EmbeddedChannel receiver = callee();
+            try {
+                receiver.writeInbound(Unpooled.wrappedBuffer(damaged));
+            } catch (CorruptedFrameException _) {
+                receiver.pipeline().fireChannelRead(Unpooled.wrappedBuffer(stream));
+            }
+            assertThat(receiver.inboundMessages()).as("bit %d", bit).isEmpty();
+            receiver.pipeline().close();
+        }
+    }
+
+    @Test
+    void aCallerCannotClaimMemoryBeforeItsHello() {
+        ByteBuf claim = Unpooled.buffer().writeInt(100 << 20).writeInt(0);
+        EmbeddedChannel receiver = callee();
+        assertThatThrownBy(() -> receiver.writeInbound(claim)).isInstanceOf(CorruptedFrameException.class);
+        receiver.pipeline().close();
+    }
+
+    @Test
+    void aHelloLooksAsInTheFirstProtocolSoThatAnyReleaseCanRefuseIt() {
+        Hello hello = new Hello(Hello.PROTOCOL, "c", 1, 2);
+        byte[] type = Hello.class.getName().getBytes(StandardCharsets.US_ASCII);
+        byte[] cbor = Wire.encode(hello);
+        ByteBuffer expected = ByteBuffer.allocate(17 + type.length + cbor.length);
+        expected.putInt(expected.capacity() - 4).putInt(0).putLong(0);
+        expected.put((byte) type.length).put(type).put(cbor);
+        CRC32C crc = new CRC32C();
+        crc.update(expected.array(), 8, expected.capacity() - 8);
+
+        assertThat(encode(Frame.of(0, hello)))
+                .isEqualTo(expected.putInt(4, (int) crc.getValue()).array());
+    }
+
+    private byte[] bytes(int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
+    private static byte[] encode(Frame... frames) {
+        EmbeddedChannel sender = caller();
+        sender.writeOutbound((Object[]) frames);
+        sender.runPendingTasks();
+        ByteArrayOutputStream stream = new ByteArrayOutputStream();
+        for (ByteBuf piece = sender.readOutbound(); piece != null; piece = sender.readOutbound()) {
+            stream.writeBytes(ByteBufUtil.getBytes(piece));
+            piece.release();
+        }
+        return stream.toByteArray();
+    }
+
+    private static EmbeddedChannel caller() {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        FrameCodec.addForCaller(channel);
+        return channel;
+    }
+
+    private static EmbeddedChannel callee() {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        FrameCodec.addForCallee(channel);
+        return channel;
+    }
+}
