@@ -1,5 +1,6 @@
 package clickledger.core.ledger;
 
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Request;
 import java.util.List;
 
@@ -10,6 +11,18 @@ import java.util.List;
  * @param source the index of the click shard
  */
 public record DeliverBatches(int source, List<DeltaBatch> batches) implements Request<DeliverBatches.Applied> {
-    /** The source's batches up to this number are committed, and are never needed again. 0 stands for none. */
-    public record Applied(long number) {}
+    /**
+     * The answer.
+     *
+     * @param number the source's batches up to this one are committed, and are never needed again; 0 stands for none
+     * @param pauseMs how long it is until the ledger shard next publishes, and so has a use for more
+     */
+    public record Applied(long number, long pauseMs) {}
+
+    /** Whether someone waits for a watermark to make this step, which therefore waits for no interval. */
+    public static boolean isAwaited(ClusterSpec spec, long fromMs, long toMs) {
+        return spec.manualClock()
+                ? toMs > fromMs
+                : spec.calendar().firstUncutPeriod(toMs) > spec.calendar().firstUncutPeriod(fromMs);
+    }
 }

@@ -11,10 +11,15 @@ import java.util.concurrent.CompletionException;
 /**
  * Carries one lane's batches to its ledger shard while this replica leads, one delivery at a time. A new leader starts
  * from the logged position, and the ledger shard's answer tells it how much further its predecessor got.
+ *
+ * <p>The answer also names the ledger shard's next round. Batches wait for that, unless they are large or awaited.
  */
 final class Courier {
     private static final long TIMEOUT_MS = 5000;
     private static final long RETRY_MS = 100;
+
+    /** So much is worth a message and a log entry, and would make the next checkpoint larger. */
+    private static final long EARLY_BYTES = 384 << 10;
 
     private final ReplicaContext context;
     private final ShardId ledgerShard;
@@ -22,6 +27,8 @@ final class Courier {
     private boolean leading;
     private boolean busy;
     private long acknowledged;
+    private long roundMs = Long.MIN_VALUE;
+    private long awaitedBatch;
 
     Courier(ReplicaContext context, ShardId ledgerShard, Lane lane) {
         this.context = context;
@@ -39,8 +46,13 @@ final class Courier {
         return Math.max(acknowledged, lane.delivered());
     }
 
+    /** Delivers up to this batch without waiting for a round. */
+    void hurry(long batch) {
+        awaitedBatch = batch;
+    }
+
     void wake() {
-        if (leading && !busy) {
+        if (leading && !busy && isDue()) {
             busy = true;
             context.loop().orStop(lane.after(acknowledged()).handle((batches, failure) -> {
                 if (failure == null) {
@@ -54,6 +66,12 @@ final class Courier {
                 return null;
             }));
         }
+    }
+
+    private boolean isDue() {
+        return context.loop().elapsedMs() >= roundMs
+                || awaitedBatch > acknowledged()
+                || lane.bytesAfter(acknowledged()) >= EARLY_BYTES;
     }
 
     private void deliver(List<DeltaBatch> batches) {
@@ -70,8 +88,16 @@ final class Courier {
                     }
                     acknowledged = applied.number();
                     busy = false;
+                    pause(applied.pauseMs());
                     wake();
                 });
+    }
+
+    private void pause(long pauseMs) {
+        roundMs = context.loop().elapsedMs() + pauseMs;
+        if (pauseMs > 0) {
+            context.loop().schedule(pauseMs, this::wake);
+        }
     }
 
     private void retry() {

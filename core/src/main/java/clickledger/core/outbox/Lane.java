@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The batches that one ledger shard is not known to have: the older ones in files, the newer ones in memory. */
 final class Lane {
-    /** Up to this much travels inside the checkpoint's state, which spares a file when the ledger keeps up. */
-    private static final int MAX_INLINE_BYTES = 64 << 10;
+    /** Up to this much of all lanes travels inside the checkpoint's state, which spares files when the ledger keeps up. */
+    private static final int MAX_INLINE_BYTES = 4 << 20;
 
     private static final int BATCH_OVERHEAD_BYTES = 64;
     private static final int MAX_DELIVERY_BYTES = 4 << 20;
@@ -27,6 +27,7 @@ final class Lane {
 
     private final ReplicaContext context;
     private final int ledgerShard;
+    private final long inlineBytes;
     private final ArrayDeque<SpillFile> spilled;
     private final ArrayDeque<DeltaBatch> recent = new ArrayDeque<>();
     private long delivered;
@@ -38,6 +39,11 @@ final class Lane {
     Lane(ReplicaContext context, int ledgerShard, State state) {
         this.context = context;
         this.ledgerShard = ledgerShard;
+        // Small segments, as in tests and simulations, get as small a share, and so still reach the files.
+        inlineBytes = Math.min(
+                        MAX_INLINE_BYTES,
+                        Math.max(64L << 10, 4L * context.spec().segmentRows()))
+                / context.spec().ledgerShards();
         delivered = state.delivered();
         spilled = new ArrayDeque<>(state.spilled());
         spilled.forEach(file -> bytes += file.file().sizeBytes());
@@ -69,6 +75,21 @@ final class Lane {
         return bytes;
     }
 
+    /** The size of the batches after {@code number}, with the whole of any file that holds one. */
+    long bytesAfter(long number) {
+        long earlier = 0;
+        for (SpillFile file : spilled) {
+            earlier += file.last() <= number ? file.file().sizeBytes() : 0;
+        }
+        for (DeltaBatch batch : recent) {
+            if (batch.number() > number) {
+                break;
+            }
+            earlier += bytesOf(batch);
+        }
+        return bytes - earlier;
+    }
+
     /** The next batches after {@code number}: as many as make one delivery, or none. */
     CompletableFuture<List<DeltaBatch>> after(long number) {
         for (SpillFile file : spilled) {
@@ -93,7 +114,7 @@ final class Lane {
     CompletableFuture<State> save(long last) {
         List<DeltaBatch> waiting =
                 recent.stream().takeWhile(batch -> batch.number() <= last).toList();
-        if (waiting.stream().mapToLong(Lane::bytesOf).sum() <= MAX_INLINE_BYTES) {
+        if (waiting.stream().mapToLong(Lane::bytesOf).sum() <= inlineBytes) {
             return CompletableFuture.completedFuture(new State(delivered, List.copyOf(spilled), waiting));
         }
         return context.loop()

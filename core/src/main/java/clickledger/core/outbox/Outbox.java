@@ -1,6 +1,7 @@
 package clickledger.core.outbox;
 
 import clickledger.core.io.FileRef;
+import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
@@ -36,10 +37,12 @@ public final class Outbox {
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Courier> couriers = new ArrayList<>();
 
+    private long throughMs;
     private long heldUntilMs = Long.MIN_VALUE;
 
     public Outbox(ReplicaContext context, State state) {
         this.context = context;
+        throughMs = context.spec().createdAtMs();
         for (int i = 0; i < state.lanes().size(); i++) {
             lanes.add(new Lane(context, i, state.lanes().get(i)));
             couriers.add(new Courier(context, ShardId.ledger(i), lanes.get(i)));
@@ -48,8 +51,14 @@ public final class Outbox {
 
     /** Takes a closed batch: one part for each ledger shard. */
     public void add(List<DeltaBatch> parts) {
+        DeltaBatch any = parts.getFirst();
+        boolean awaited = DeliverBatches.isAwaited(context.spec(), throughMs, any.throughMs());
+        throughMs = any.throughMs();
         for (int i = 0; i < lanes.size(); i++) {
             lanes.get(i).add(parts.get(i));
+            if (awaited) {
+                couriers.get(i).hurry(any.number());
+            }
             couriers.get(i).wake();
         }
     }

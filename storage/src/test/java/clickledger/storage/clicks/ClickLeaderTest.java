@@ -172,6 +172,25 @@ class ClickLeaderTest {
     }
 
     @Test
+    void batchesWaitForTheLedgersRoundUnlessTheyAreLargeOrPassACut() {
+        ledger.pauseMs = 9000;
+        shard.loop().run(20_000);
+        assertThat(ledger.deliveries).isEqualTo(3);
+        assertThat(ledger.batches).hasSizeGreaterThan(35);
+
+        for (int request = 0; request < 8; request++) {
+            shard.store(coldClicks(request + "-", 10_000));
+        }
+        shard.settle();
+        assertThat(ledger.deliveries).isEqualTo(4);
+
+        long cutMs = shard.spec().calendar().cutMs(shard.spec().firstPeriod());
+        shard.wallClockMs = OptionalLong.of(cutMs);
+        shard.settle();
+        assertThat(ledger.batches.getLast().throughMs()).isEqualTo(cutMs);
+    }
+
+    @Test
     void clicksAreConfirmedWhileACheckpointIsStalled() {
         shard.loop().holdBackground(true);
         Attempt[] first = coldClicks("a", 20_000);

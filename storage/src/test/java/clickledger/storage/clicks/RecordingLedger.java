@@ -27,6 +27,8 @@ final class RecordingLedger {
     final List<Long> changedBatches = new ArrayList<>();
 
     boolean away;
+    long pauseMs;
+    int deliveries;
 
     /** Keeps batches but doesn't say so, so that the shard must keep them and send them again. */
     boolean losingAnswers;
@@ -35,6 +37,7 @@ final class RecordingLedger {
         if (away) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "the ledger shard is away");
         }
+        deliveries++;
         for (DeltaBatch batch : delivery.batches()) {
             if (batch.number() == batches.size() + 1) {
                 batches.add(batch);
@@ -45,7 +48,7 @@ final class RecordingLedger {
         if (losingAnswers) {
             throw new Refusal(Refusal.Code.UNKNOWN, "the answer was lost");
         }
-        return new DeliverBatches.Applied(batches.size());
+        return new DeliverBatches.Applied(batches.size(), pauseMs);
     }
 
     /** The sums of the batches up to and including the first that reaches {@code throughMs}. */

@@ -3,6 +3,7 @@ package clickledger.storage.runs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.within;
 
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.MemoryFileStore;
@@ -62,8 +63,47 @@ class LedgerReplicaTest {
             answers.add(shard.replica().handle(new DeliverBatches(source, List.of(batch))));
             shard.loop().run(10);
         }
-        answers.forEach(answer -> assertThat(answer.resultNow()).isEqualTo(new DeliverBatches.Applied(1)));
+        answers.forEach(answer -> assertThat(((DeliverBatches.Applied) answer.resultNow()).number())
+                .isOne());
         assertThat(shard.log).hasSize(1);
+    }
+
+    @Test
+    void allSourcesAreAskedBackForTheSameRoundWhichPublishes() {
+        shard = shard(2, false, LedgerLimits.DEFAULT);
+        long roundMs = nextRoundMs(0, 1, NOON_MS + 500);
+        shard.loop().run(300);
+        assertThat(nextRoundMs(1, 1, NOON_MS + 500)).isCloseTo(roundMs, within(10L));
+        assertThat(shard.status().publishes()).isZero();
+
+        shard.loop().run(roundMs - shard.loop().elapsedMs());
+        int entries = shard.log.size();
+        shard.replica().handle(new DeliverBatches(0, List.of(batchOfOneClick(2, NOON_MS + 1500))));
+        assertThat(nextRoundMs(1, 2, NOON_MS + 1500)).isGreaterThanOrEqualTo(roundMs + 1500);
+        assertThat(shard.log).hasSize(entries + 1);
+        assertThat(shard.status().watermarkMs()).isEqualTo(NOON_MS + 1500);
+    }
+
+    @Test
+    void aSourceThatMissedItsRoundIsPublishedWhenItComes() {
+        shard = shard(2, false, LedgerLimits.DEFAULT);
+        shard.loop().run(1500);
+        long roundMs = nextRoundMs(0, 1, NOON_MS + 1500);
+        assertThat(shard.status().watermarkMs()).isEqualTo(NOON_MS);
+
+        assertThat(nextRoundMs(1, 1, NOON_MS + 1500)).isCloseTo(roundMs, within(10L));
+        assertThat(shard.status().watermarkMs()).isEqualTo(NOON_MS + 1500);
+        assertThat(counts().windows().getFirst().total().clicks()).isEqualTo(2);
+    }
+
+    @Test
+    void pendingSumsThatPass64BitsStayExact() {
+        Delta dear = new Delta(17, 4211, MINUTE, DAY, DeltaRows.ON_TIME, 1, Long.MAX_VALUE - 1);
+        send(NOON_MS + 1, dear, CLICK, dear, dear);
+        assertThat(counts().windows().getFirst().total().costMicros())
+                .isEqualTo(BigInteger.valueOf(Long.MAX_VALUE - 1)
+                        .multiply(BigInteger.valueOf(3))
+                        .add(BigInteger.valueOf(5000)));
     }
 
     @Test
@@ -279,6 +319,15 @@ class LedgerReplicaTest {
             longestMs = Math.max(longestMs, nowMs + 500 - shard.status().watermarkMs());
         }
         return longestMs;
+    }
+
+    private long nextRoundMs(int source, long number, long throughMs) {
+        DeliverBatches delivery = new DeliverBatches(source, List.of(batchOfOneClick(number, throughMs)));
+        return shard.call(delivery).pauseMs() + shard.loop().elapsedMs();
+    }
+
+    private static DeltaBatch batchOfOneClick(long number, long throughMs) {
+        return new DeltaBatch(number, throughMs, number, Delta.pack(List.of(CLICK)));
     }
 
     private static TestShard shard(int sources, boolean manualClock, LedgerLimits limits) {

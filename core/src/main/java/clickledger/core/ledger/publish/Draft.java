@@ -9,6 +9,7 @@ import java.util.List;
  * adjustments.
  *
  * @param period the period of the adjustments, or the first that deltas may be billed to
+ * @param deltas those that are not in the {@link PendingSums} yet
  */
 public record Draft(
         long number,

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Makes one draft into entries, chain links and a run. It is a pure function, and runs off the loop. */
+/** Makes one draft into entries, chain links and a run. It runs off the loop. */
 public final class Publisher {
     private final Draft draft;
     private final Map<Integer, Chain> chains;
@@ -35,9 +35,12 @@ public final class Publisher {
         packer = store.pack();
     }
 
-    public static Result publish(Draft draft, Map<Integer, Chain> chains, RunStore store) {
+    /** Takes the sums, which hold those of the publish's deltas that the draft does not, and leaves them empty. */
+    public static Result publish(Draft draft, PendingSums sums, Map<Integer, Chain> chains, RunStore store) {
         Publisher publisher = new Publisher(draft, chains, store);
-        new Coalescer(publisher::add).run(new SortedDeltas(draft.deltas(), draft.period()));
+        draft.deltas().forEach(sums::add);
+        new Coalescer(publisher::add).run(new SortedDeltas(sums, draft.period()));
+        sums.clear();
         draft.adjustments().stream()
                 .map(publisher::entryOf)
                 .sorted(Row::compareKey)

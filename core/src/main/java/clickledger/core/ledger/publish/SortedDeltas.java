@@ -1,33 +1,28 @@
 package clickledger.core.ledger.publish;
 
-import clickledger.core.ledger.DeltaRows;
+import static clickledger.core.ledger.publish.PendingSums.AD;
+import static clickledger.core.ledger.publish.PendingSums.ADVERTISER;
+import static clickledger.core.ledger.publish.PendingSums.COST;
+import static clickledger.core.ledger.publish.PendingSums.COUNT;
+import static clickledger.core.ledger.publish.PendingSums.FIELDS;
+import static clickledger.core.ledger.publish.PendingSums.PLACE;
+import static clickledger.core.ledger.publish.PendingSums.kindOf;
+import static clickledger.core.ledger.publish.PendingSums.minuteOf;
+import static clickledger.core.ledger.publish.PendingSums.periodOf;
+
 import clickledger.core.ledger.store.Row;
-import java.util.Arrays;
-import java.util.List;
 
-/** A cursor over the deltas of one publish, unpacked into primitives and sorted by window and billing period. */
+/** A cursor over the summed deltas of one publish, sorted by window and billing period. */
 final class SortedDeltas {
-    private static final int ADVERTISER = 0;
-    private static final int AD = 1;
-    /** The minute, above the billing period, above the kind. */
-    private static final int PLACE = 2;
-
-    private static final int COUNT = 3;
-    private static final int COST = 4;
-    private static final int FIELDS = 5;
-
-    private static final int KIND_BITS = 2;
-    private static final int MINUTE_SHIFT = 32;
     private static final int MINUTE_OF_HOUR_BITS = 6;
-    private static final int USUAL_ROW_BYTES = 14;
     private static final int GATHERED_ROWS = 256;
 
     private final Range advertisers = new Range();
     private final Range hours = new Range();
     private final Range ads = new Range();
     private final Range periods = new Range();
-    private long[] fields;
-    private int size;
+    private final long[] fields;
+    private final int size;
 
     private final int[] order;
     private final long[] gathered;
@@ -56,32 +51,20 @@ final class SortedDeltas {
     }
 
     /** A delta for a period before {@code firstOpenPeriod} is billed to that one: a closed period never changes. */
-    SortedDeltas(List<byte[]> packed, int firstOpenPeriod) {
-        long bytes = packed.stream().mapToLong(rows -> rows.length).sum();
-        fields = new long[(int) (bytes / USUAL_ROW_BYTES + 1) * FIELDS];
-        for (byte[] part : packed) {
-            for (DeltaRows rows = new DeltaRows(part); rows.next(); ) {
-                add(rows, Math.max(firstOpenPeriod, rows.billingPeriod()));
-            }
+    SortedDeltas(PendingSums sums, int firstOpenPeriod) {
+        fields = sums.fields();
+        size = sums.size();
+        for (int start = 0; start < size * FIELDS; start += FIELDS) {
+            long place = fields[start + PLACE];
+            int period = Math.max(firstOpenPeriod, periodOf(place));
+            fields[start + PLACE] = PendingSums.place(minuteOf(place), period, kindOf(place));
+            advertisers.include(fields[start + ADVERTISER]);
+            hours.include(Row.hourOf(minuteOf(place)));
+            ads.include(fields[start + AD]);
+            periods.include(period);
         }
         order = sort();
         gathered = new long[Math.min(size, GATHERED_ROWS) * FIELDS];
-    }
-
-    private void add(DeltaRows rows, int period) {
-        int start = size++ * FIELDS;
-        if (start == fields.length) {
-            fields = Arrays.copyOf(fields, (size + size / 2) * FIELDS);
-        }
-        fields[start + ADVERTISER] = rows.advertiserId();
-        fields[start + AD] = rows.adId();
-        fields[start + PLACE] = (long) rows.minute() << MINUTE_SHIFT | (long) period << KIND_BITS | rows.kind();
-        fields[start + COUNT] = rows.count();
-        fields[start + COST] = rows.costMicros();
-        advertisers.include(rows.advertiserId());
-        hours.include(Row.hourOf(rows.minute()));
-        ads.include(rows.adId());
-        periods.include(period);
     }
 
     /** Ids that were given out in sequence let the whole key fit one word, which is sorted in half the time. */
@@ -152,7 +135,7 @@ final class SortedDeltas {
     }
 
     int kind() {
-        return (int) gathered[at + PLACE] & ((1 << KIND_BITS) - 1);
+        return kindOf(gathered[at + PLACE]);
     }
 
     long count() {
@@ -161,13 +144,5 @@ final class SortedDeltas {
 
     long costMicros() {
         return gathered[at + COST];
-    }
-
-    private static int minuteOf(long place) {
-        return (int) (place >> MINUTE_SHIFT);
-    }
-
-    private static int periodOf(long place) {
-        return (int) place >>> KIND_BITS;
     }
 }

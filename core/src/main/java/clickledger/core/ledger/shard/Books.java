@@ -4,6 +4,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.publish.Draft;
+import clickledger.core.ledger.publish.PendingSums;
 import clickledger.core.ledger.publish.Publisher;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.replica.Checkpoint;
@@ -32,6 +33,12 @@ final class Books {
     private final Steps saving;
     private Map<Integer, Chain> chains = new TreeMap<>();
 
+    /** Used only by the steps of {@link #publishing}, so by one thread at a time. */
+    private final PendingSums sums = new PendingSums();
+
+    private int pendingSums;
+    private long drafts;
+
     Books(ReplicaContext context, RunStore store, LedgerLimits limits, PublishPace pace, LedgerCheckpoint state) {
         this.context = context;
         this.store = store;
@@ -57,11 +64,29 @@ final class Books {
         context.files().list().stream().filter(name -> !named.contains(name)).forEach(context.files()::delete);
     }
 
+    /** Sums deltas ahead of their publish, which spreads the work and frees their bytes. */
+    void sum(List<byte[]> deltas) {
+        long draftsBefore = drafts;
+        publishing.add(() -> context.loop()
+                .background(() -> {
+                    deltas.forEach(sums::add);
+                    return sums.size();
+                })
+                .thenAccept(size -> pendingSums = drafts == draftsBefore ? size : 0));
+    }
+
+    /** How many keys the next publish has so far. It may trail. */
+    int pendingSums() {
+        return pendingSums;
+    }
+
     void publish(Draft draft) {
+        drafts++;
+        pendingSums = 0;
         publishing.add(() -> {
             Map<Integer, Chain> before = chains;
             return context.loop()
-                    .background(() -> Publisher.publish(draft, before, store))
+                    .background(() -> Publisher.publish(draft, sums, before, store))
                     .thenAccept(result -> {
                         chains = result.chains();
                         shelf.add(result.run(), draft.watermarkMs());

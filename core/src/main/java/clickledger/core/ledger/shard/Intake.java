@@ -12,11 +12,10 @@ import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * One term of a leader's work: it gathers the batches of all sources into few log entries, one in flight at a time,
- * and says in each whether to publish.
+ * and says in each whether to publish. Its answers tell the sources when the next round is.
  */
 final class Intake {
     private static final long LINGER_MS = 200;
@@ -25,6 +24,9 @@ final class Intake {
     /** How often to look whether a publish is due although no batch has come. */
     private static final long SILENCE_MS = 1000;
 
+    /** Between rounds, so much is logged without waiting for company. */
+    private static final int EARLY_BYTES = 256 << 10;
+
     private static final int MAX_WAITING_PER_SOURCE = 4;
     /** A bound on a batch's encoding beside its rows, so that very many empty batches also fill an entry. */
     private static final int BATCH_OVERHEAD_BYTES = 128;
@@ -32,20 +34,30 @@ final class Intake {
     private final ReplicaContext context;
     private final Positions positions;
     private final PublishPace pace;
-    private final BooleanSupplier publishingLags;
+    private final Books books;
     private final List<Delivery> waiting = new ArrayList<>();
+    private final int[] waitingBySource;
+    private int sourcesWaiting;
+    private long waitingBytes;
     private boolean inFlight;
     private boolean lingering;
     private boolean stopped;
     private long proposals;
 
-    private record Delivery(DeliverBatches request, long arrivedMs, CompletableFuture<Applied> answer) {}
+    private record Delivery(DeliverBatches request, long arrivedMs, CompletableFuture<Applied> answer) {
+        long bytes() {
+            return request.batches().stream()
+                    .mapToLong(batch -> batch.rows().length)
+                    .sum();
+        }
+    }
 
-    Intake(ReplicaContext context, Positions positions, PublishPace pace, BooleanSupplier publishingLags) {
+    Intake(ReplicaContext context, Positions positions, PublishPace pace, Books books) {
         this.context = context;
         this.positions = positions;
         this.pace = pace;
-        this.publishingLags = publishingLags;
+        this.books = books;
+        waitingBySource = new int[context.spec().clickShards()];
         watchSilence();
     }
 
@@ -58,13 +70,14 @@ final class Intake {
             throw new Refusal(Refusal.Code.INVALID, "a batch of click shard " + source + " is too large for the log");
         }
         if (request.batches().isEmpty() || request.batches().getLast().number() <= positions.lastBatch(source)) {
-            return CompletableFuture.completedFuture(new Applied(positions.lastBatch(source)));
+            return CompletableFuture.completedFuture(applied(source));
         }
-        if (waiting.stream().filter(other -> other.request().source() == source).count() >= MAX_WAITING_PER_SOURCE) {
+        if (waitingBySource[source] >= MAX_WAITING_PER_SOURCE) {
             throw new Refusal(Refusal.Code.OVERLOADED, context.shard() + " is behind with earlier batches");
         }
         Delivery delivery = new Delivery(request, context.loop().elapsedMs(), new CompletableFuture<>());
         waiting.add(delivery);
+        count(delivery, 1);
         proposeIfReady();
         return delivery.answer();
     }
@@ -76,21 +89,30 @@ final class Intake {
         waiting.clear();
     }
 
+    private void count(Delivery delivery, int change) {
+        int source = delivery.request().source();
+        sourcesWaiting -= Integer.signum(waitingBySource[source]);
+        waitingBySource[source] += change;
+        sourcesWaiting += Integer.signum(waitingBySource[source]);
+        waitingBytes += change * delivery.bytes();
+    }
+
+    private Applied applied(int source) {
+        return new Applied(
+                positions.lastBatch(source), pace.pauseMs(context.loop().elapsedMs()));
+    }
+
     private void proposeIfReady() {
         if (stopped || inFlight || waiting.isEmpty()) {
             return;
         }
         long lingerMs = context.spec().manualClock() ? MANUAL_CLOCK_LINGER_MS : LINGER_MS;
         long leftMs = waiting.getFirst().arrivedMs() + lingerMs - context.loop().elapsedMs();
-        long sourcesWaiting = waiting.stream()
-                .mapToInt(delivery -> delivery.request().source())
-                .distinct()
-                .count();
-        boolean backlog = waiting.stream()
-                .anyMatch(delivery -> delivery.request().batches().size() > 2);
-        if (publishingLags.getAsBoolean()) {
+        boolean early =
+                waitingBytes >= EARLY_BYTES && pace.pauseMs(context.loop().elapsedMs()) > 0;
+        if (books.lags()) {
             linger(lingerMs);
-        } else if (leftMs <= 0 || backlog || sourcesWaiting == context.spec().clickShards()) {
+        } else if (leftMs <= 0 || early || sourcesWaiting == waitingBySource.length) {
             propose();
         } else {
             linger(leftMs);
@@ -109,12 +131,13 @@ final class Intake {
 
     private void watchSilence() {
         long seen = proposals;
+        boolean roundWasOpen = pace.pauseMs(context.loop().elapsedMs()) == 0;
         context.loop().schedule(SILENCE_MS, () -> {
             if (stopped) {
                 return;
             }
             boolean silent = proposals == seen && !inFlight && waiting.isEmpty();
-            if (silent && positions.hasUnpublishedBatches() && isPublishDue(0, positions.sources())) {
+            if (silent && roundWasOpen && positions.hasUnpublishedBatches()) {
                 propose();
             }
             watchSilence();
@@ -147,19 +170,10 @@ final class Intake {
         if (full) {
             waiting.addFirst(taken.removeLast());
         }
-        boolean publish = isPublishDue(rowBytes, reached);
-        if (publish && positions.pendingBytes() + rowBytes > 0) {
-            pace.published(context.loop().elapsedMs());
-        }
-        submit(new Gather(batches, publish), taken);
-    }
-
-    private boolean isPublishDue(long addedBytes, List<SourcePosition> reached) {
-        return pace.isDue(
-                context.loop().elapsedMs(),
-                positions.pendingBytes() + addedBytes,
-                positions.watermarkMs(),
-                Positions.lowestThroughMs(reached));
+        taken.forEach(delivery -> count(delivery, -1));
+        PublishPace.Prospect prospect =
+                new PublishPace.Prospect(positions.pendingBytes() + rowBytes, books.pendingSums(), reached);
+        submit(new Gather(batches, pace.decide(context.loop().elapsedMs(), positions.watermarkMs(), prospect)), taken);
     }
 
     private void submit(Gather command, List<Delivery> taken) {
@@ -169,9 +183,7 @@ final class Intake {
             inFlight = false;
             for (Delivery delivery : taken) {
                 if (failure == null) {
-                    delivery.answer()
-                            .complete(new Applied(
-                                    positions.lastBatch(delivery.request().source())));
+                    delivery.answer().complete(applied(delivery.request().source()));
                 } else {
                     delivery.answer().completeExceptionally(Refusal.of(failure));
                 }

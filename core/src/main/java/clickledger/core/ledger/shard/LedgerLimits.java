@@ -5,6 +5,8 @@ package clickledger.core.ledger.shard;
  * limits write equal files.
  *
  * @param pendingBytes of deltas, at which the leader publishes whatever the interval
+ * @param pendingSums likewise, of distinct keys; this bounds the memory that a publish takes
+ * @param unsummedBytes of deltas, at which they are summed ahead of their publish
  * @param checkpointBytes of deltas since the last checkpoint
  * @param checkpointPublishes since the last checkpoint; so many runs at most are in memory
  * @param checkpointCommands log entries since the last checkpoint, which ticks alone reach in some minutes
@@ -13,14 +15,17 @@ package clickledger.core.ledger.shard;
  */
 public record LedgerLimits(
         long pendingBytes,
+        int pendingSums,
+        long unsummedBytes,
         long checkpointBytes,
         int checkpointPublishes,
         int checkpointCommands,
         long runEntries,
         long runPublishes) {
 
-    public static final LedgerLimits DEFAULT = new LedgerLimits(24 << 20, 12 << 20, 16, 1000, 100_000_000, 100_000);
+    public static final LedgerLimits DEFAULT =
+            new LedgerLimits(96 << 20, 900_000, 512 << 10, 12 << 20, 16, 1000, 100_000_000, 100_000);
 
     /** For tests and simulations: a few batches reach every limit. */
-    public static final LedgerLimits TINY = new LedgerLimits(4096, 2048, 2, 16, 20_000, 200);
+    public static final LedgerLimits TINY = new LedgerLimits(4096, 200, 64, 2048, 2, 16, 20_000, 200);
 }

@@ -74,6 +74,8 @@ public final class LedgerReplica implements Replica {
                 if (gather.publish()) {
                     publish();
                     checkpointIfDue(index);
+                } else if (positions.unsummedBytes() >= limits.unsummedBytes()) {
+                    books.sum(positions.takeUnsummed());
                 }
             }
             case Correct correct -> {
@@ -129,7 +131,7 @@ public final class LedgerReplica implements Replica {
         stopLeading();
         if (leading) {
             reads.lead();
-            intake = new Intake(context, positions, pace, books::lags);
+            intake = new Intake(context, positions, pace, books);
         }
     }
 

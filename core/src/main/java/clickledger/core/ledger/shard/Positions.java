@@ -15,15 +15,15 @@ import java.util.TreeMap;
 
 /**
  * The part of a ledger shard's state that applying an entry decides at once: how far each source has got, the pending
- * deltas, the watermark, and which periods are open. Deltas stay packed until they are published, so this costs nothing
- * per row.
+ * deltas, the watermark, and which periods are open. Deltas stay packed here, so this costs nothing per row.
  */
 final class Positions {
     private final ClusterSpec spec;
     private final List<SourcePosition> sources;
     private final SortedMap<Integer, Long> adjustments;
     private List<SourcePosition> published;
-    private List<byte[]> pending = new ArrayList<>();
+    private List<byte[]> unsummed = new ArrayList<>();
+    private long unsummedBytes;
     private long pendingBytes;
     private long appliedBytes;
     private long watermarkMs;
@@ -71,7 +71,8 @@ final class Positions {
         }
         sources.set(source, after(position, batch));
         if (batch.rows().length > 0) {
-            pending.add(batch.rows());
+            unsummed.add(batch.rows());
+            unsummedBytes += batch.rows().length;
             pendingBytes += batch.rows().length;
             appliedBytes += batch.rows().length;
         }
@@ -92,14 +93,24 @@ final class Positions {
             ranges.add(new SourceRange(from.endPosition(), to.endPosition(), from.throughMs(), to.throughMs()));
         }
         published = List.copyOf(sources);
-        if (pending.isEmpty()) {
+        if (pendingBytes == 0) {
             return Optional.empty();
         }
-        Draft draft =
-                new Draft(++publishes, watermarkMs, recordedAtMs(), ranges, closedThrough + 1, pending, 0, List.of());
-        pending = new ArrayList<>();
         pendingBytes = 0;
-        return Optional.of(draft);
+        return Optional.of(new Draft(
+                ++publishes, watermarkMs, recordedAtMs(), ranges, closedThrough + 1, takeUnsummed(), 0, List.of()));
+    }
+
+    /** Hands over the pending deltas that have not been handed over yet. */
+    List<byte[]> takeUnsummed() {
+        List<byte[]> taken = unsummed;
+        unsummed = new ArrayList<>();
+        unsummedBytes = 0;
+        return taken;
+    }
+
+    long unsummedBytes() {
+        return unsummedBytes;
     }
 
     Draft adjust(int period, int round, List<Adjustment> added) {

@@ -1,38 +1,59 @@
 package clickledger.core.ledger.shard;
 
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.SourcePosition;
 import clickledger.core.model.ClusterSpec;
+import java.util.List;
 
 /**
  * The leader's choice of when to publish. Waiting longer coalesces more deltas into each entry, and costs freshness.
  * Only the choice is logged, so this may use real time and what this replica happens to know.
+ *
+ * <p>Sources keep their batches until the next <i>round</i>, and a publish follows a round. So messages and log entries
+ * come once an interval, and not once a tick.
  */
 final class PublishPace {
-    /** Ticks come twice a second, so a quiet shard publishes every 1.5 s. */
-    static final long QUIET_MS = 1250;
+    private static final long QUIET_MS = 1500;
+    private static final long PEAK_MS = 9000;
 
-    static final long PEAK_MS = 8000;
-    static final long STORM_MS = 45_000;
+    /** Rounds go on during a storm, so that its end is noticed and batches don't pile up at the sources. */
+    private static final long STORM_MS = 40_000;
 
     /** About 30,000 deltas a second. */
     private static final long PEAK_BYTES_PER_MS = 450;
-    /** Below about 1,000 deltas a second there is little to coalesce. */
-    private static final long QUIET_BYTES_PER_MS = 15;
+
+    /** Below about 4,000 deltas a second there is little to coalesce. */
+    private static final long QUIET_BYTES_PER_MS = 60;
 
     private static final long STORM_ENTRIES = 100_000;
+
+    /** Sources tick twice a second, so one that is this far behind another has missed a round. */
+    private static final long STRAGGLER_MS = 1200;
 
     private final ClusterSpec spec;
     private final LedgerLimits limits;
     private long lastPublishMs;
+    private long roundMs;
     private boolean storm;
+    private boolean awaitsStraggler;
+
+    /** What a publish would take: the pending deltas, and how far each source would be. */
+    record Prospect(long pendingBytes, long pendingSums, List<SourcePosition> reached) {
+        long watermarkMs() {
+            return Positions.lowestThroughMs(reached);
+        }
+
+        boolean hasStraggler() {
+            long lowestMs = watermarkMs();
+            return reached.stream().anyMatch(source -> source.throughMs() - lowestMs > STRAGGLER_MS);
+        }
+    }
 
     PublishPace(ClusterSpec spec, LedgerLimits limits, long nowMs) {
         this.spec = spec;
         this.limits = limits;
         lastPublishMs = nowMs;
-    }
-
-    void published(long nowMs) {
-        lastPublishMs = nowMs;
+        roundMs = nowMs + QUIET_MS;
     }
 
     /** A storm is a large publish that mostly revises windows. */
@@ -40,24 +61,42 @@ final class PublishPace {
         storm = revisingEntries >= STORM_ENTRIES && revisingEntries > entries * 3 / 4;
     }
 
-    /** Whether to publish now, which would move the watermark to {@code reachableMs}. */
-    boolean isDue(long nowMs, long pendingBytes, long watermarkMs, long reachableMs) {
-        boolean clockAdvanced = spec.manualClock() && reachableMs > watermarkMs;
-        boolean cutPassed =
-                spec.calendar().firstUncutPeriod(reachableMs) > spec.calendar().firstUncutPeriod(watermarkMs);
-        long waitedMs = Math.max(1, nowMs - lastPublishMs);
-        return pendingBytes == 0
-                || pendingBytes >= limits.pendingBytes()
-                || clockAdvanced
-                || cutPassed
-                || waitedMs >= intervalMs(pendingBytes / waitedMs);
+    /** How long it is until the next round, or 0 if that is open. */
+    long pauseMs(long nowMs) {
+        return Math.max(0, roundMs - nowMs);
     }
 
-    private long intervalMs(long bytesPerMs) {
-        if (bytesPerMs >= PEAK_BYTES_PER_MS) {
-            return storm ? STORM_MS : PEAK_MS;
+    /** Whether the entry that is about to be logged publishes. If it ends a round, this sets the time of the next. */
+    boolean decide(long nowMs, long watermarkMs, Prospect prospect) {
+        long waitedMs = Math.max(QUIET_MS, nowMs - lastPublishMs);
+        long intervalMs = intervalMs(prospect.pendingBytes() / waitedMs);
+        boolean round = nowMs >= roundMs;
+        boolean stormWaits = storm && intervalMs == PEAK_MS && waitedMs < STORM_MS;
+        if ((round && !stormWaits) || isUrgent(watermarkMs, prospect)) {
+            lastPublishMs = nowMs;
+            roundMs = nowMs + intervalMs;
+            awaitsStraggler = prospect.hasStraggler();
+            return true;
         }
-        long aboveQuiet = Math.max(0, bytesPerMs - QUIET_BYTES_PER_MS);
+        if (round) {
+            roundMs = nowMs + PEAK_MS;
+        }
+        // A source that came late doesn't wait a whole interval. The others' next round stays as they were told.
+        if (awaitsStraggler && !prospect.hasStraggler()) {
+            awaitsStraggler = false;
+            return true;
+        }
+        return prospect.pendingBytes() == 0;
+    }
+
+    private boolean isUrgent(long watermarkMs, Prospect prospect) {
+        return prospect.pendingBytes() >= limits.pendingBytes()
+                || prospect.pendingSums() >= limits.pendingSums()
+                || DeliverBatches.isAwaited(spec, watermarkMs, prospect.watermarkMs());
+    }
+
+    private static long intervalMs(long bytesPerMs) {
+        long aboveQuiet = Math.clamp(bytesPerMs, QUIET_BYTES_PER_MS, PEAK_BYTES_PER_MS) - QUIET_BYTES_PER_MS;
         return QUIET_MS + (PEAK_MS - QUIET_MS) * aboveQuiet / (PEAK_BYTES_PER_MS - QUIET_BYTES_PER_MS);
     }
 }

@@ -1,0 +1,167 @@
+package clickledger.core.ledger.publish;
+
+import clickledger.core.ledger.DeltaRows;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+
+/**
+ * The deltas since the last publish, summed by ad, window, billing period and kind. Most deltas repeat a key, so summing
+ * them as they come leaves the publish a fraction to sort. It serves one publish after another, from one thread at a time.
+ */
+public final class PendingSums {
+    static final int ADVERTISER = 0;
+    static final int AD = 1;
+
+    /** The minute, above the billing period, above the kind. */
+    static final int PLACE = 2;
+
+    static final int COUNT = 3;
+    static final int COST = 4;
+    static final int FIELDS = 5;
+
+    private static final int KIND_BITS = 2;
+    private static final int MINUTE_SHIFT = 32;
+    private static final int MIN_SLOTS = 64;
+    private static final int BLOCK_ROWS = 128;
+
+    /** The sums, in the order of their first delta. */
+    private long[] fields = new long[MIN_SLOTS / 2 * FIELDS];
+
+    /** Open addressing, at most half full. A slot holds a sum's number plus one, and in its spare bits a hash. */
+    private int[] slots = new int[MIN_SLOTS];
+
+    private int size;
+    private final long[] block = new long[BLOCK_ROWS * FIELDS];
+    private final long[] hashes = new long[BLOCK_ROWS];
+
+    /** Keeps the compiler from dropping the loads of {@link #fetch}. */
+    @SuppressWarnings("unused")
+    private long fetched;
+
+    public void add(byte[] packed) {
+        DeltaRows rows = new DeltaRows(packed);
+        for (int count = unpack(rows); count > 0; count = unpack(rows)) {
+            while (2 * (size + count) > slots.length) {
+                resize(2 * slots.length);
+            }
+            fetch(count);
+            for (int row = 0; row < count; row++) {
+                add(row * FIELDS, hashes[row]);
+            }
+        }
+    }
+
+    public int size() {
+        return size;
+    }
+
+    long[] fields() {
+        return fields;
+    }
+
+    /** Keeps the memory for the next publish, unless this one used little of it. */
+    void clear() {
+        boolean oversized = slots.length > MIN_SLOTS && size < slots.length / 16;
+        size = 0;
+        if (oversized) {
+            resize(slots.length / 2);
+        } else {
+            Arrays.fill(slots, 0);
+        }
+    }
+
+    static long place(int minute, int period, int kind) {
+        return (long) minute << MINUTE_SHIFT | (long) period << KIND_BITS | kind;
+    }
+
+    static int minuteOf(long place) {
+        return (int) (place >> MINUTE_SHIFT);
+    }
+
+    static int periodOf(long place) {
+        return (int) place >>> KIND_BITS;
+    }
+
+    static int kindOf(long place) {
+        return (int) place & ((1 << KIND_BITS) - 1);
+    }
+
+    private int unpack(DeltaRows rows) {
+        int count = 0;
+        for (; count < BLOCK_ROWS && rows.next(); count++) {
+            int at = count * FIELDS;
+            block[at + ADVERTISER] = rows.advertiserId();
+            block[at + AD] = rows.adId();
+            block[at + PLACE] = place(rows.minute(), Math.max(0, rows.billingPeriod()), rows.kind());
+            block[at + COUNT] = rows.count();
+            block[at + COST] = rows.costMicros();
+            hashes[count] = hash(block, at);
+        }
+        return count;
+    }
+
+    /** Loads what a block will need, in loops that do nothing else, so that the cache misses overlap. */
+    private void fetch(int count) {
+        int mask = slots.length - 1;
+        long sum = 0;
+        for (int row = 0; row < count; row++) {
+            sum += slots[(int) hashes[row] & mask];
+        }
+        for (int row = 0; row < count; row++) {
+            int at = Math.max(0, (slots[(int) hashes[row] & mask] & mask) - 1) * FIELDS;
+            sum += fields[at] + fields[at + COST];
+        }
+        fetched = sum;
+    }
+
+    /** A sum that would pass 64 bits stays as it is, and its key gets another. */
+    private void add(int from, long hash) {
+        int mask = slots.length - 1;
+        int tag = tagOf(hash, mask);
+        int slot = (int) hash & mask;
+        for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+            int at = ((slots[slot] & mask) - 1) * FIELDS;
+            if ((slots[slot] & ~mask) == tag && hasKeyOf(at, from)) {
+                long count = fields[at + COUNT] + block[from + COUNT];
+                long cost = fields[at + COST] + block[from + COST];
+                if ((count | cost) < 0) {
+                    break;
+                }
+                fields[at + COUNT] = count;
+                fields[at + COST] = cost;
+                return;
+            }
+        }
+        System.arraycopy(block, from, fields, size * FIELDS, FIELDS);
+        slots[slot] = tag | ++size;
+    }
+
+    private boolean hasKeyOf(int at, int from) {
+        return ((fields[at + ADVERTISER] ^ block[from + ADVERTISER])
+                        | (fields[at + AD] ^ block[from + AD])
+                        | (fields[at + PLACE] ^ block[from + PLACE]))
+                == 0;
+    }
+
+    private void resize(int slotCount) {
+        fields = Arrays.copyOf(fields, slotCount / 2 * FIELDS);
+        slots = new int[slotCount];
+        int mask = slotCount - 1;
+        for (int sum = 0; sum < size; sum++) {
+            long hash = hash(fields, sum * FIELDS);
+            int slot = (int) hash & mask;
+            while (slots[slot] != 0) {
+                slot = (slot + 1) & mask;
+            }
+            slots[slot] = tagOf(hash, mask) | (sum + 1);
+        }
+    }
+
+    private static int tagOf(long hash, int mask) {
+        return (int) (hash >>> Integer.SIZE) & ~mask;
+    }
+
+    private static long hash(long[] rows, int at) {
+        return HashCommon.mix(HashCommon.mix(HashCommon.mix(rows[at + ADVERTISER]) + rows[at + AD]) + rows[at + PLACE]);
+    }
+}
