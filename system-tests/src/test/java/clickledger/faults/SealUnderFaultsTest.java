@@ -6,7 +6,10 @@ import clickledger.faults.rig.Scenario;
 import clickledger.faults.rig.Trial;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -79,14 +82,30 @@ class SealUnderFaultsTest {
                     .mapToInt(node -> node)
                     .toArray();
             trial.machines.isolate(stalled);
+            long fromNs = System.nanoTime();
             LocalDate period = trial.cut();
             awaitClosing(trial, control.getFirst(), period);
-            // This is no outage: the two are a majority of some shards, and may go on serving those.
             Patience.hold(14_000);
+            trial.clients.readPeriods(trial.endpoint(control.getFirst()));
+            expectEachSideToServeOnlyItsShards(trial, shards, stalled, fromNs);
             trial.clients.add(new Event.Stall(System.nanoTime(), period));
             trial.recover();
             trial.clients.awaitSealed(period);
         });
+    }
+
+    /** The two are a majority of some shards, and may go on serving those, as the three may the others. */
+    private static void expectEachSideToServeOnlyItsShards(Trial trial, List<JsonNode> shards, int[] two, long fromNs) {
+        Set<Integer> few = Arrays.stream(two).boxed().collect(Collectors.toSet());
+        Set<Integer> many = Arrays.stream(trial.machines.allBut(two)).boxed().collect(Collectors.toSet());
+        for (JsonNode shard : shards) {
+            String[] name = shard.get("shard").asString().split("-", 2);
+            if (name[0].equals("click")) {
+                Set<Integer> refusing = voters(shard).containsAll(few) ? many : few;
+                trial.clients.add(new Event.ShardOutage(
+                        Integer.parseInt(name[1]), new Event.Outage(fromNs, System.nanoTime(), refusing, false)));
+            }
+        }
     }
 
     /** Returns at a random moment soon after the cut, when a small seal is still under way. */

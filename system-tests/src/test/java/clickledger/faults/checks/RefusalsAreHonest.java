@@ -7,6 +7,7 @@ import clickledger.faults.history.Event.LedgerRead;
 import clickledger.faults.history.Event.Malformed;
 import clickledger.faults.history.Event.Outage;
 import clickledger.faults.history.Event.PeriodRead;
+import clickledger.faults.history.Event.ShardOutage;
 import clickledger.faults.history.Event.Stall;
 import clickledger.faults.history.Event.Write;
 import clickledger.faults.history.Item;
@@ -34,6 +35,7 @@ record RefusalsAreHonest(Evidence evidence, Findings findings) {
                     delivery);
         }
         evidence.all(Outage.class).forEach(this::checkOutage);
+        evidence.all(ShardOutage.class).forEach(this::checkShardOutage);
         evidence.all(Stall.class).forEach(this::checkStall);
         evidence.all(Malformed.class)
                 .forEach(answer -> findings.require(Rule.ANSWERS_ARE_AS_DOCUMENTED, false, answer));
@@ -53,6 +55,16 @@ record RefusalsAreHonest(Evidence evidence, Findings findings) {
             };
             findings.require(
                     Rule.OUTAGE_SERVES_NOTHING, !served, outage, call.getClass().getSimpleName(), call.span());
+        }
+    }
+
+    /** The archive says which shard each confirmed item went to. */
+    private void checkShardOutage(ShardOutage lost) {
+        for (Row row : evidence.aftermath.rows()) {
+            Delivery delivery = row.shard() == lost.shard() ? evidence.deliveryOf(row) : null;
+            if (delivery != null && lost.outage().covers(delivery.write().span())) {
+                findings.require(Rule.OUTAGE_SERVES_NOTHING, delivery.outcome() != Outcome.CONFIRMED, lost, row);
+            }
         }
     }
 

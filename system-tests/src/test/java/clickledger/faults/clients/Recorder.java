@@ -113,6 +113,11 @@ public final class Recorder implements AutoCloseable {
         Patience.until(period + " is sealed", () -> watcher.periods(any()).contains(period));
     }
 
+    /** Records one answer of this node on which periods are sealed. */
+    public void readPeriods(Endpoint endpoint) {
+        Patience.answer("the periods", () -> watcher.periods(endpoint));
+    }
+
     /** Sends many bulky requests to one node at once, and says whether it called any of them an overload. */
     public boolean flood(int node, int requests, int clicksEach, int paddingBytes) {
         Endpoint endpoint =

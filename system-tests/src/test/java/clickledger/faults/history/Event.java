@@ -59,6 +59,9 @@ public sealed interface Event {
         }
     }
 
+    /** An outage of one click shard, for nodes that may go on serving the others. */
+    record ShardOutage(int shard, Outage outage) implements Event {}
+
     /** Until this time, a shard that holds some of the period's clicks was kept from reaching its cut. */
     record Stall(long toNs, LocalDate period) implements Event {}
 }
