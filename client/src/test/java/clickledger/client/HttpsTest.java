@@ -3,13 +3,21 @@ package clickledger.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.client.http.Connector;
+import clickledger.client.http.Nodes;
+import clickledger.client.http.Request;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -78,6 +86,25 @@ class HttpsTest {
     void refusesACertificateForAnotherName() {
         try (ClickLedgerClient client = to("localhost").caFile(caFile).open()) {
             assertThatThrownBy(() -> client.get("/v1/status")).hasMessageContaining("matching localhost");
+        }
+    }
+
+    @Test
+    void aBurstOfRequestsBeginsOnlyTwoHandshakesAtATime() throws IOException {
+        Request request = new Request("GET", "/v1/status", "", new byte[0], Duration.ofMinutes(1), true);
+        try (ServerSocket silent = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
+                Nodes nodes = new Nodes(
+                        List.of(URI.create("https://127.0.0.1:" + silent.getLocalPort())),
+                        new Connector(null, caFile),
+                        new Nodes.Limits(1, 0, 200, Duration.ofMinutes(1)))) {
+            for (int i = 0; i < 100; i++) {
+                nodes.send(request);
+            }
+            try (var _ = silent.accept();
+                    var _ = silent.accept()) {
+                silent.setSoTimeout(300);
+                assertThatThrownBy(silent::accept).isInstanceOf(SocketTimeoutException.class);
+            }
         }
     }
 

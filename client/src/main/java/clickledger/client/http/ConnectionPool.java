@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connections to one node, each carrying one request at a time. All state belongs to one event loop. */
 final class ConnectionPool {
+    /** A TLS handshake costs a node as much as dozens of requests, so a slow moment must not bring thousands of them. */
+    private static final int MAX_OPENING = 2;
+
     private final URI url;
     private final EventLoop loop;
     private final Connector connector;
@@ -31,6 +34,7 @@ final class ConnectionPool {
     private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final Set<Connection> connections = new HashSet<>();
+    private int opening;
 
     private record Exchange(Request request, CompletableFuture<Response> answer) {}
 
@@ -64,15 +68,19 @@ final class ConnectionPool {
     }
 
     private void dispatch() {
-        while (!waiting.isEmpty() && (!idle.isEmpty() || connections.size() < max)) {
+        while (!waiting.isEmpty() && (!idle.isEmpty() || mayOpen(max))) {
             Exchange next = waiting.remove();
-            if (idle.isEmpty() || connections.size() < min) {
+            if (idle.isEmpty() || mayOpen(min)) {
                 new Connection().open(next);
             } else {
                 // With a minimum, all connections take turns. Otherwise the warmest is reused.
                 (min > 0 ? idle.removeFirst() : idle.removeLast()).carry(next);
             }
         }
+    }
+
+    private boolean mayOpen(int limit) {
+        return connections.size() < limit && opening < MAX_OPENING;
     }
 
     private void failWaiting(IOException failure) {
@@ -88,9 +96,11 @@ final class ConnectionPool {
 
         void open(Exchange first) {
             connections.add(this);
+            opening++;
             carry(first);
             Future<Channel> ready = connector.connect(url, loop, this);
             ready.addListener(_ -> {
+                opening--;
                 if (!ready.isSuccess()) {
                     IOException failure = new UnreachableException(url, ready.cause());
                     failWaiting(failure);
@@ -101,6 +111,7 @@ final class ConnectionPool {
                 } else {
                     ready.getNow().close();
                 }
+                dispatch();
             });
         }
 
