@@ -51,7 +51,11 @@ class ArchiveProtocolTest {
 
     @Test
     void eachSegmentIsWrittenOnceAndTheNodesTakeTurns() {
-        fill(6);
+        // Slowly, since a node that is short of memory writes its own copy when the archive falls behind.
+        for (int segment = 0; segment < 6; segment++) {
+            fill(1);
+            scheduler.runFor(500);
+        }
 
         assertEveryNodeHoldsExactlyTheListedFiles(6);
         assertThat(writers).containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);

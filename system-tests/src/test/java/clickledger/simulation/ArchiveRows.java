@@ -23,7 +23,7 @@ final class ArchiveRows {
     List<Row> of(ArchivedSegment segment, FileStore files) {
         return read.computeIfAbsent(segment, _ -> {
             List<Row> rows = new ArrayList<>();
-            new ParquetArchive().scan(files, segment, new RawSegment.Visitor() {
+            new ParquetArchive().open(files, segment).scan(new RawSegment.Visitor() {
                 @Override
                 public void attempt(long position, long stampMs, AttemptRows row) {
                     rows.add(new Row(position, stampMs, row.toAttempt()));

@@ -61,7 +61,7 @@ class CrashAtEveryStepTest {
                 return true;
             });
         }
-        schedule.work(20, 2);
+        schedule.work(40, 2);
         long endMs = schedule.sealAll();
         List<String> beforeTheAudit = List.copyOf(steps);
         world.nodes().forEach(node -> node.crashWhen(_ -> false));

@@ -1,5 +1,6 @@
 package clickledger.core.archive;
 
+import java.util.stream.LongStream;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.ids.SegmentInfo;
@@ -109,16 +110,22 @@ public final class Archive {
         return unlistedSegments() > MAX_UNLISTED_SEGMENTS;
     }
 
-    /** For a checkpoint; take it together with {@link #files}. */
-    public ArchiveState state() {
+    /**
+     * For a checkpoint: the segments that are rolled by now, once they are all listed and on this disk. Until then the
+     * log has their only durable copy. The state thus runs ahead of the checkpoint's entry by some committed listings,
+     * which a replay takes for repeats.
+     */
+    public CompletableFuture<ArchiveState> stateOnceHeld() {
         // An idle shard lists nothing, but it still takes checkpoints.
         context.loop().execute(dayCloser::closeIfDue);
-        return catalog.state();
-    }
-
-    /** The listed files that this replica holds; those of closed days through their parts. */
-    public List<FileRef> files() {
-        return copies.files();
+        List<ArchiveState.Day> days = catalog.days().all();
+        List<CompletableFuture<ArchivedSegment>> segments = LongStream.range(
+                        catalog.days().endSegment(), catalog.rolledCount())
+                .mapToObj(copies::whenHeld)
+                .toList();
+        return CompletableFuture.allOf(segments.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> new ArchiveState(
+                        days, segments.stream().map(CompletableFuture::join).toList(), List.of()));
     }
 
     /** Later, so that nothing is sent or proposed from within the apply of an entry. */

@@ -4,18 +4,16 @@ import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.ShardId;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Writes and reads archive files. Safe for any thread; it blocks, so keep it off the loop. */
+/** Writes and reads archive files. Safe for any thread. */
 public interface ArchiveFormat {
-    /** Writes the segment's files durably, under the names that {@link ArchiveNames} gives. */
-    ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment);
+    /**
+     * Writes the segment's files durably, under the names that {@link ArchiveNames} gives.
+     *
+     * @param listed the segment's line in the manifest, if it has one: an earlier release's files are made as they were
+     */
+    ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed);
 
-    /** The attempts at these rising positions. It reads only the pages that hold them. */
-    List<ArchivedRows.Row> attemptsAt(FileStore store, ArchivedSegment segment, long[] positions);
-
-    /** Visits all attempts in order, then all verdicts in order. */
-    void scan(FileStore store, ArchivedSegment segment, RawSegment.Visitor visitor);
-
-    ArchivedRows.Search search(FileStore store, ArchivedSegment segment);
+    ArchivedRows.Reader open(FileStore store, ArchivedSegment segment);
 }

@@ -43,12 +43,12 @@ final class Backfill {
         long number = after == null ? copies.missing().first() : after;
         lastTried = number;
         obtain(Objects.requireNonNull(catalog.listed(number)), peers())
-                .whenComplete((_, _) -> context.loop().schedule(copies.holds(number) ? 0 : PAUSE_MS, this::next));
+                .whenComplete((_, _) -> context.loop().schedule(copies.holdsListed(number) ? 0 : PAUSE_MS, this::next));
     }
 
     /** If no peer has the files, the raw rows give the same bytes again. */
     private CompletableFuture<?> obtain(ArchivedSegment segment, List<Integer> peers) {
-        if (copies.holds(segment.number())) {
+        if (copies.holdsListed(segment.number())) {
             return CompletableFuture.completedFuture(segment);
         }
         if (peers.isEmpty()) {

@@ -34,7 +34,7 @@ final class DayCloser {
         List<ArchivedSegment> segments = recent.stream()
                 .takeWhile(segment -> segment.firstStampMs() < cutMs)
                 .toList();
-        if (segments.stream().allMatch(segment -> copies.holds(segment.number()))) {
+        if (segments.stream().allMatch(segment -> copies.holdsListed(segment.number()))) {
             writing = true;
             context.loop()
                     .orStop(context.loop()

@@ -1,5 +1,7 @@
 package clickledger.core.archive;
 
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.FileRef;
@@ -21,7 +23,7 @@ import java.util.function.Supplier;
 
 /**
  * The archive files on this replica's disk. Which ones it has is not replicated and not checkpointed: the folder says.
- * A file stays until another is listed for its segment, so one that this replica reported survives any restart.
+ * A file stays until the one that is listed for its segment is here, so one that this replica reported survives any restart.
  */
 final class LocalCopies implements ArchivedRows {
     private final ReplicaContext context;
@@ -29,13 +31,16 @@ final class LocalCopies implements ArchivedRows {
     private final Catalog catalog;
     private final LongFunction<RawSegment> rawSegments;
 
-    /** Other threads read this and then the closed days, in that order, since a segment moves from here to there. */
     private final NavigableMap<Long, ArchivedSegment> held = new ConcurrentSkipListMap<>();
+
+    /** What this run wrote itself. It serves reads until the listed files are here, which it usually turns out to be. */
+    private final Map<Long, ArchivedSegment> written = new ConcurrentHashMap<>();
 
     private final NavigableSet<Long> missing = new TreeSet<>();
     private final Map<Long, Set<String>> looseFiles = new HashMap<>();
     private final Map<Long, CompletableFuture<ArchivedSegment>> writing = new HashMap<>();
     private final Map<ArchivedSegment, CompletableFuture<Done>> copying = new HashMap<>();
+    private final Map<Long, CompletableFuture<ArchivedSegment>> awaited = new HashMap<>();
 
     LocalCopies(ReplicaContext context, ArchiveFormat format, Catalog catalog, LongFunction<RawSegment> rawSegments) {
         this.context = context;
@@ -53,42 +58,66 @@ final class LocalCopies implements ArchivedRows {
         long number = listed.number();
         List<String> wanted = names(listed);
         Set<String> present = loose(number);
-        present.stream().filter(name -> !wanted.contains(name)).forEach(context.files()::delete);
-        present.retainAll(wanted);
-        if (holds(number) || present.size() == wanted.size()) {
+        if (holdsListed(number) || present.containsAll(wanted)) {
             held.put(number, listed);
+            written.remove(number);
             missing.remove(number);
             looseFiles.remove(number);
+            present.stream().filter(name -> !wanted.contains(name)).forEach(context.files()::delete);
+            CompletableFuture<ArchivedSegment> waiter = awaited.remove(number);
+            if (waiter != null) {
+                context.loop().execute(() -> waiter.complete(listed));
+            }
         } else {
             missing.add(number);
         }
+    }
+
+    /** Completes once a rolled segment that is in no closed day is listed, and its listed files are here. */
+    CompletableFuture<ArchivedSegment> whenHeld(long number) {
+        ArchivedSegment listed = held.get(number);
+        return listed != null
+                ? CompletableFuture.completedFuture(listed)
+                : awaited.computeIfAbsent(number, _ -> new CompletableFuture<>());
     }
 
     /** Writes the files of a rolled segment that is not held. */
     CompletableFuture<ArchivedSegment> write(long number) {
         return shared(writing, number, () -> {
             RawSegment rows = rawSegments.apply(number);
+            ArchivedSegment listed = catalog.listed(number);
             return context.loop()
-                    .background(() -> writeUnlessOvertaken(number, rows))
-                    .thenApply(written -> {
-                        written.files().forEach(file -> arrived(number, file.ref()));
-                        return written;
-                    });
+                    .background(() -> writeUnlessOvertaken(rows, listed))
+                    .thenApply(this::wrote);
         });
     }
 
+    @Override
+    public void keep(RawSegment rows) {
+        wrote(format.write(context.files(), context.shard(), rows, catalog.listed(rows.info().number())));
+    }
+
+    private ArchivedSegment wrote(ArchivedSegment segment) {
+        if (!holdsListed(segment.number())) {
+            written.put(segment.number(), segment);
+        }
+        segment.files().forEach(file -> arrived(segment.number(), file.ref()));
+        return segment;
+    }
+
     /** Another writer's files may be listed and copied meanwhile, and then the raw rows are let go. */
-    private ArchivedSegment writeUnlessOvertaken(long number, RawSegment rows) {
+    private ArchivedSegment writeUnlessOvertaken(RawSegment rows, @Nullable ArchivedSegment listed) {
+        long number = rows.info().number();
         try {
-            return format.write(context.files(), context.shard(), rows);
+            return format.write(context.files(), context.shard(), rows, listed);
         } catch (RuntimeException e) {
-            throw holds(number) ? listedAlready(number) : e;
+            throw holdsListed(number) ? listedAlready(number) : e;
         }
     }
 
     /** Copies even files that are here already, since nothing has checked an unlisted file after it was written. */
     CompletableFuture<Done> copy(ArchivedSegment segment, int fromNode) {
-        if (holds(segment.number())) {
+        if (holdsListed(segment.number())) {
             return CompletableFuture.failedFuture(listedAlready(segment.number()));
         }
         return shared(copying, segment, () -> {
@@ -112,42 +141,30 @@ final class LocalCopies implements ArchivedRows {
         held.headMap(catalog.days().endSegment()).clear();
     }
 
-    List<FileRef> files() {
-        List<FileRef> files = new ArrayList<>();
-        catalog.days().all().forEach(day -> files.add(day.part()));
-        held.values().forEach(segment -> segment.files().forEach(file -> files.add(file.ref())));
-        return files;
-    }
-
-    @Override
-    public boolean holds(long segment) {
+    /** Whether the segment is listed, and its listed files are here. */
+    boolean holdsListed(long segment) {
         return held.containsKey(segment) || segment < catalog.days().endSegment();
     }
 
     @Override
-    public List<Row> attemptsAt(long segment, long[] positions) {
-        return format.attemptsAt(context.files(), heldSegment(segment), positions);
+    public boolean holds(long segment) {
+        return written.containsKey(segment) || holdsListed(segment);
     }
 
     @Override
-    public void scan(long segment, RawSegment.Visitor visitor) {
-        format.scan(context.files(), heldSegment(segment), visitor);
-    }
-
-    @Override
-    public Search search(long segment) {
-        return format.search(context.files(), heldSegment(segment));
-    }
-
-    private ArchivedSegment heldSegment(long number) {
-        ArchivedSegment segment = held.get(number);
-        if (segment != null) {
-            return segment;
+    public Reader open(long number) {
+        // A segment moves through these three places in this order.
+        ArchivedSegment segment = written.get(number);
+        if (segment == null) {
+            segment = held.get(number);
         }
-        if (number < catalog.days().endSegment()) {
-            return catalog.days().segment(number);
+        if (segment == null && number < catalog.days().endSegment()) {
+            segment = catalog.days().segment(number);
         }
-        throw new Refusal(Refusal.Code.UNAVAILABLE, "archive segment " + number + " is not on this replica yet");
+        if (segment == null) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "archive segment " + number + " is not on this replica yet");
+        }
+        return format.open(context.files(), segment);
     }
 
     private void arrived(long number, FileRef file) {

@@ -1,5 +1,7 @@
 package clickledger.core.archive;
 
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.replica.ShardId;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.DamagedFileException;
@@ -17,6 +19,8 @@ public final class SoundCopies implements ArchivedRows {
     private final FileStore store;
     private final ArchiveFormat format;
     private final Map<Long, ArchivedSegment> held = new HashMap<>();
+    private final Map<Long, ArchivedSegment> kept = new HashMap<>();
+    private final FileStore keptFiles = new MemoryFileStore();
 
     public SoundCopies(FileStore store, ArchiveFormat format, ArchiveState state, List<FileRef> lost) {
         this.store = store;
@@ -39,29 +43,21 @@ public final class SoundCopies implements ArchivedRows {
 
     @Override
     public boolean holds(long segment) {
-        return held.containsKey(segment);
+        return held.containsKey(segment) || kept.containsKey(segment);
+    }
+
+    /** In memory, and under any shard's name, since no manifest will list these files. */
+    @Override
+    public void keep(RawSegment segment) {
+        kept.put(segment.info().number(), format.write(keptFiles, ShardId.click(0), segment, null));
     }
 
     @Override
-    public List<Row> attemptsAt(long segment, long[] positions) {
-        return format.attemptsAt(store, segment(segment), positions);
-    }
-
-    @Override
-    public void scan(long segment, RawSegment.Visitor visitor) {
-        format.scan(store, segment(segment), visitor);
-    }
-
-    @Override
-    public Search search(long segment) {
-        return format.search(store, segment(segment));
-    }
-
-    private ArchivedSegment segment(long number) {
-        ArchivedSegment segment = held.get(number);
+    public Reader open(long number) {
+        ArchivedSegment segment = held.getOrDefault(number, kept.get(number));
         if (segment == null) {
             throw new DamagedFileException("archive segment " + number, "it is not on this replica");
         }
-        return segment;
+        return format.open(held.containsKey(number) ? store : keptFiles, segment);
     }
 }

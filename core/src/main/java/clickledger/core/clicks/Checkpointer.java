@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Saves checkpoints while the log goes on. Capturing one only freezes things; its files are written off the loop. A
- * capture that still waits for its turn is replaced by the next.
+ * checkpoint waits for the archive to hold its segments, since the log is trimmed behind it. A capture that still waits for its turn is replaced by the next.
  */
 final class Checkpointer {
     private record Capture(
@@ -27,8 +27,7 @@ final class Checkpointer {
             ClickMachine.State machine,
             Callable<IdCheckpoint> ids,
             long verdictGeneration,
-            ArchiveState archive,
-            List<FileRef> archiveFiles) {}
+            CompletableFuture<ArchiveState> archive) {}
 
     private final ReplicaContext context;
     private final Loop loop;
@@ -52,7 +51,7 @@ final class Checkpointer {
 
     /** Captures the shard as it is after the entry at {@code index}. */
     void capture(long index, ClickMachine.State machine) {
-        waiting = new Capture(index, machine, ids.checkpoint(), verdicts.freeze(), archive.state(), archive.files());
+        waiting = new Capture(index, machine, ids.checkpoint(), verdicts.freeze(), archive.stateOnceHeld());
         saveNext();
     }
 
@@ -80,21 +79,22 @@ final class Checkpointer {
         CompletableFuture<IdCheckpoint> savedIds = loop.background(capture.ids());
         CompletableFuture<VerdictStore.Flushed> flushed =
                 verdicts.flush(capture.verdictGeneration(), capture.machine().stampMs());
-        return CompletableFuture.allOf(savedIds, flushed)
+        return CompletableFuture.allOf(savedIds, flushed, capture.archive())
                 .thenCompose(_ -> outbox.save(capture.machine().batches()))
                 .thenCompose(savedOutbox -> commit(capture, savedIds.join(), flushed.join(), savedOutbox));
     }
 
     private CompletableFuture<?> commit(
             Capture capture, IdCheckpoint savedIds, VerdictStore.Flushed flushed, Outbox.State savedOutbox) {
+        ArchiveState archived = capture.archive().join();
         SavedShard state = new SavedShard(
                 SavedShard.FORMAT,
                 capture.machine(),
                 savedIds.state(),
                 flushed.state(),
                 savedOutbox,
-                capture.archive());
-        List<FileRef> files = Stream.of(savedIds.files(), flushed.files(), savedOutbox.files(), capture.archiveFiles())
+                archived);
+        List<FileRef> files = Stream.of(savedIds.files(), flushed.files(), savedOutbox.files(), archived.files())
                 .flatMap(List::stream)
                 .toList();
         return loop.background(() -> new Checkpoint(capture.index(), Wire.encode(state), files))

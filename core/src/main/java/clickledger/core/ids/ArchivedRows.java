@@ -3,26 +3,37 @@ package clickledger.core.ids;
 import clickledger.core.model.Attempt;
 import java.util.List;
 
-/** What the id index needs of this replica's copy of the archive. Safe for any thread. */
+/** What the id index needs of this replica's Parquet files, which are the only stored copy of its rows. */
 public interface ArchivedRows {
     /** An attempt read from the archive. */
     record Row(long position, long stampMs, Attempt attempt) {}
 
-    /** Whether the segment's files are listed and on this replica's disk. It reads nothing. */
+    /** Whether {@link #open} can read the segment from this replica's disk. It reads nothing. For any thread. */
     boolean holds(long segment);
 
-    /** The attempts at these rising positions of a held segment, in that order. */
-    List<Row> attemptsAt(long segment, long[] positions);
+    /** Writes the segment's files here and now, for rows that can't stay in memory until a copy comes. On the loop. */
+    void keep(RawSegment segment);
 
-    /** Reads a held segment whole. Attempts come in order and so do verdicts, but the two need not be interleaved. */
-    void scan(long segment, RawSegment.Visitor visitor);
+    /** Opens a held segment, which is cheap. For any thread. */
+    Reader open(long segment);
 
-    /** Searches one held segment, as {@link RowSearch} does, but knows no decisions and so finds invalid attempts too. */
-    interface Search {
+    /** Reads one segment, on one thread. It reads only the pages that it needs, and rising positions share them. */
+    interface Reader {
+        Row attemptAt(long position);
+
+        String idAt(long position);
+
+        long stampAt(long position);
+
+        /** The attempt taken as a click that has had no duplicate. */
+        KnownClick clickAt(long position);
+
+        /** Visits all attempts in order, then all verdicts in order. */
+        void scan(RawSegment.Visitor visitor);
+
+        /** Searches as {@link RowSearch} does, but knows no decisions and so finds invalid attempts too. */
         RowSearch.Found<Row> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit);
 
         RowSearch.Found<VerdictRow> verdicts(long fromPosition, long endPosition, int limit);
     }
-
-    Search search(long segment);
 }

@@ -5,7 +5,7 @@ import clickledger.core.model.Verdict;
 
 /** A rolled segment's attempts and verdicts as they arrived, with no trace of any decision. Safe for any thread. */
 public interface RawSegment {
-    /** Receives rows in the order of their positions. */
+    /** Receives attempts in order, and verdicts in order; the two need not be interleaved. */
     interface Visitor {
         /** The cursor stands on the attempt, and is valid only during the call. */
         void attempt(long position, long stampMs, AttemptRows row);

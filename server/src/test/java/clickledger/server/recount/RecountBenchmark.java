@@ -47,7 +47,7 @@ final class RecountBenchmark {
             List<ArchivedSegment> segments = LongStream.range(0, (cutMs - firstMs) * SEGMENTS_A_DAY / DAY_MS)
                     .parallel()
                     .mapToObj(number -> new Traffic(number, (int) (rowsADay / SEGMENTS_A_DAY), firstMs))
-                    .map(rows -> new ParquetArchive().write(store, ShardId.click(0), rows))
+                    .map(rows -> new ParquetArchive().write(store, ShardId.click(0), rows, null))
                     .toList();
             for (long[] steps : List.of(new long[] {cutMs}, new long[] {cutMs - HEAD_START_MS, cutMs})) {
                 try (ShardRecount recount = new ShardRecount(

@@ -143,7 +143,7 @@ class RecountServiceTest {
     private void archive(String clickId, long advertiserAndAd, long stampMs) {
         SegmentInfo info = new SegmentInfo(segments.size(), segments.size(), 1, 0, stampMs, stampMs);
         Attempt attempt = new Attempt(clickId, advertiserAndAd, advertiserAndAd, stampMs, MAX_COST, null);
-        segments.add(new ParquetArchive().write(store, SHARD, new OneAttempt(info, attempt)));
+        segments.add(new ParquetArchive().write(store, SHARD, new OneAttempt(info, attempt), null));
     }
 
     private record OneAttempt(SegmentInfo info, Attempt attempt) implements RawSegment {

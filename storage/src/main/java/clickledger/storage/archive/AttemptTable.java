@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.ClickFilter;
 import clickledger.core.model.Attempt;
@@ -13,7 +14,7 @@ final class AttemptTable {
     static final List<Column> SCHEMA = List.of(
             Column.integer("position"),
             Column.integer("stamp_ms"),
-            Column.text("click_id"),
+            Column.text("click_id").asKey(),
             Column.integer("advertiser_id"),
             Column.integer("ad_id"),
             Column.integer("event_time_ms"),
@@ -21,8 +22,8 @@ final class AttemptTable {
             Column.text("source").orNull());
 
     static final int POSITION = 0;
-    private static final int STAMP = 1;
-    private static final int CLICK_ID = 2;
+    static final int STAMP = 1;
+    static final int CLICK_ID = 2;
     private static final int ADVERTISER = 3;
     private static final int AD = 4;
     private static final int EVENT_TIME = 5;
@@ -57,6 +58,17 @@ final class AttemptTable {
                 in.integer(COST, row),
                 in.textOrNull(SOURCE, row));
         return new ArchivedRows.Row(in.integer(POSITION, row), in.integer(STAMP, row), attempt);
+    }
+
+    static KnownClick click(ParquetReader in, int row) {
+        long stampMs = in.integer(STAMP, row);
+        return new KnownClick(
+                in.integer(ADVERTISER, row),
+                in.integer(AD, row),
+                in.integer(EVENT_TIME, row),
+                in.integer(COST, row),
+                stampMs,
+                stampMs);
     }
 
     static boolean matches(ParquetReader in, int row, ClickFilter filter) {

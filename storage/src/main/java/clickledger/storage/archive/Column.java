@@ -9,18 +9,26 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.Type;
 
-/** One column of a flat Parquet schema: a 64-bit integer or UTF-8 text. */
-record Column(String name, boolean text, boolean optional) {
+/**
+ * One column of a flat Parquet schema: a 64-bit integer or UTF-8 text.
+ *
+ * @param key whether the id index reads single values of it at the rate of retries
+ */
+record Column(String name, boolean text, boolean optional, boolean key) {
     static Column integer(String name) {
-        return new Column(name, false, false);
+        return new Column(name, false, false, false);
     }
 
     static Column text(String name) {
-        return new Column(name, true, false);
+        return new Column(name, true, false, false);
     }
 
     Column orNull() {
-        return new Column(name, text, true);
+        return new Column(name, text, true, key);
+    }
+
+    Column asKey() {
+        return new Column(name, text, optional, true);
     }
 
     Type type() {

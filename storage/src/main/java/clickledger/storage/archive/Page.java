@@ -22,10 +22,10 @@ final class Page {
     private final int textStart;
     private final int firstRow;
 
-    Page(Column column, byte[] bytes, int firstRow, int rows) throws IOException {
+    Page(Column column, byte[] bytes, int offset, int firstRow, int rows) throws IOException {
         this.firstRow = firstRow;
         this.bytes = bytes;
-        ByteBufferInputStream in = ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes));
+        ByteBufferInputStream in = ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes, offset, bytes.length - offset));
         if (column.optional()) {
             ValuesReader presence = new RunLengthBitPackingHybridValuesReader(1);
             presence.initFromPage(rows, in);
@@ -35,7 +35,7 @@ final class Page {
         }
         ValuesReader values = new DeltaBinaryPackingValuesReader();
         values.initFromPage(rows, in);
-        textStart = (int) in.position();
+        textStart = offset + (int) in.position();
         numbers = new long[rows];
         long textEnd = textStart;
         for (int row = 0; row < rows; row++) {
@@ -48,12 +48,8 @@ final class Page {
         }
     }
 
-    int firstRow() {
-        return firstRow;
-    }
-
-    int lastRow() {
-        return firstRow + numbers.length - 1;
+    boolean has(int row) {
+        return row >= firstRow && row - firstRow < numbers.length;
     }
 
     boolean isNull(int row) {
@@ -62,12 +58,6 @@ final class Page {
 
     long integer(int row) {
         return numbers[row - firstRow];
-    }
-
-    /** The row of a value in a rising column, or a negative number. */
-    int find(long value) {
-        int index = Arrays.binarySearch(numbers, value);
-        return index < 0 ? index : firstRow + index;
     }
 
     String text(int row) {

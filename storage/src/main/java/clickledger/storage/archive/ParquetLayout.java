@@ -1,21 +1,38 @@
 package clickledger.storage.archive;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.util.zip.CRC32;
 
-/** What the writer and the reader agree on, beyond the Parquet standard. */
-final class ParquetLayout {
-    static final String FORMAT_KEY = "clickledger.format";
-    static final int FORMAT = 1;
+/** What the writer and the reader agree on, beyond the Parquet standard. The newest format comes first. */
+enum ParquetLayout {
+    /** A retry that is no longer in memory decompresses one page of ids, so those are short. */
+    FORMAT_2("2", 256),
+    /** Release 0.1.0. It is still written, to make a listed file again. */
+    FORMAT_1("1", 1024);
 
-    /** Small, because a verdict on an old click reads one page of every column for one row. */
+    static final String FORMAT_KEY = "clickledger.format";
+
     static final int PAGE_ROWS = 1024;
 
     /** DuckDB scans one row group per thread. */
     static final int GROUP_ROWS = 128 * PAGE_ROWS;
 
-    private ParquetLayout() {}
+    private final String format;
+    private final int keyPageRows;
+
+    ParquetLayout(String format, int keyPageRows) {
+        this.format = format;
+        this.keyPageRows = keyPageRows;
+    }
+
+    String format() {
+        return format;
+    }
+
+    /** A power of two, and at most {@link #PAGE_ROWS}. */
+    int pageRows(Column column) {
+        return column.key() ? keyPageRows : PAGE_ROWS;
+    }
 
     static byte[] magic() {
         return "PAR1".getBytes(US_ASCII);

@@ -30,6 +30,8 @@ final class ParquetWriter implements AutoCloseable {
 
     private static final int PARQUET_VERSION = 2;
 
+    private final ParquetLayout layout;
+    private final int shortestPageRows;
     private final List<Column> schema;
     private final ZstdCompressCtx zstd = new ZstdCompressCtx()
             .setLevel(ZSTD_LEVEL)
@@ -42,7 +44,9 @@ final class ParquetWriter implements AutoCloseable {
     private long sizeBytes;
     private int rows;
 
-    ParquetWriter(List<Column> schema) {
+    ParquetWriter(ParquetLayout layout, List<Column> schema) {
+        this.layout = layout;
+        shortestPageRows = schema.stream().mapToInt(layout::pageRows).min().orElseThrow();
         this.schema = schema;
         columns = schema.stream().map(column -> new ColumnWriter(column, zstd)).toArray(ColumnWriter[]::new);
         append(ParquetLayout.magic());
@@ -54,8 +58,8 @@ final class ParquetWriter implements AutoCloseable {
     }
 
     void endRow() {
-        if (++rows % ParquetLayout.PAGE_ROWS == 0) {
-            endPage(ParquetLayout.PAGE_ROWS);
+        if ((++rows & (shortestPageRows - 1)) == 0) {
+            endPages(false);
             if (rows % ParquetLayout.GROUP_ROWS == 0) {
                 endGroup(ParquetLayout.GROUP_ROWS);
             }
@@ -68,9 +72,7 @@ final class ParquetWriter implements AutoCloseable {
 
     /** The whole file, in pieces. */
     List<byte[]> finish() {
-        if (rows % ParquetLayout.PAGE_ROWS != 0) {
-            endPage(rows % ParquetLayout.PAGE_ROWS);
-        }
+        endPages(true);
         if (rows % ParquetLayout.GROUP_ROWS != 0) {
             endGroup(rows % ParquetLayout.GROUP_ROWS);
         }
@@ -88,10 +90,14 @@ final class ParquetWriter implements AutoCloseable {
         zstd.close();
     }
 
-    private void endPage(int pageRows) {
+    /** Ends the pages that are full, or at the end of the file those that are begun. */
+    private void endPages(boolean atEnd) {
         try {
-            for (ColumnWriter column : columns) {
-                column.endPage(pageRows);
+            for (int column = 0; column < columns.length; column++) {
+                int pageRows = layout.pageRows(schema.get(column));
+                if ((rows % pageRows != 0) == atEnd) {
+                    columns[column].endPage(atEnd ? rows % pageRows : pageRows);
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -127,7 +133,7 @@ final class ParquetWriter implements AutoCloseable {
         schema.forEach(column -> elements.add(column.schemaElement()));
         FileMetaData metadata = new FileMetaData(PARQUET_VERSION, elements, rows, groups).setCreated_by("clickledger");
         metadata.addToKey_value_metadata(
-                new KeyValue(ParquetLayout.FORMAT_KEY).setValue(Integer.toString(ParquetLayout.FORMAT)));
+                new KeyValue(ParquetLayout.FORMAT_KEY).setValue(layout.format()));
         schema.forEach(_ -> metadata.addToColumn_orders(ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
         ByteArrayOutputStream footer = new ByteArrayOutputStream();
         Util.writeFileMetaData(metadata, footer);

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class PendingFile implements AutoCloseable {
     private final String table;
     private final ParquetWriter writer;
+    private List<byte[]> parts = List.of();
+    private @Nullable String sha256;
     private long minEventTimeMs = Long.MAX_VALUE;
     private long maxEventTimeMs = Long.MIN_VALUE;
 
-    PendingFile(String table, List<Column> schema) {
+    PendingFile(ParquetLayout layout, String table, List<Column> schema) {
         this.table = table;
-        writer = new ParquetWriter(schema);
+        writer = new ParquetWriter(layout, schema);
     }
 
     ParquetWriter writer() {
@@ -29,17 +31,29 @@ final class PendingFile implements AutoCloseable {
         maxEventTimeMs = Math.max(maxEventTimeMs, eventTimeMs);
     }
 
+    /** Whether it has the bytes of a listed file, or like that one no rows. No row may be added afterwards. */
+    boolean is(@Nullable ArchiveFile listed) {
+        return listed == null ? writer.rows() == 0 : sha256().startsWith(listed.sha256());
+    }
+
+    private String sha256() {
+        if (sha256 == null) {
+            parts = writer.finish();
+            sha256 = Sha256.hex(parts);
+        }
+        return sha256;
+    }
+
     /** Makes the file durable, unless it has no rows. */
     @Nullable
     ArchiveFile store(FileStore store, ShardId shard, long segment) {
         if (writer.rows() == 0) {
             return null;
         }
-        List<byte[]> parts = writer.finish();
-        String sha256 = Sha256.hex(parts);
-        try (FileStore.Sink sink = store.create(ArchiveNames.of(table, shard, segment, sha256))) {
+        String hash = sha256();
+        try (FileStore.Sink sink = store.create(ArchiveNames.of(table, shard, segment, hash))) {
             parts.forEach(sink::write);
-            return new ArchiveFile(sink.finish(), sha256, writer.rows(), minEventTimeMs, maxEventTimeMs);
+            return new ArchiveFile(sink.finish(), hash, writer.rows(), minEventTimeMs, maxEventTimeMs);
         }
     }
 

@@ -18,7 +18,7 @@ final class VerdictTable {
             Column.integer("event_time_ms").orNull(),
             Column.text("author"));
 
-    private static final int POSITION = 0;
+    static final int POSITION = 0;
     private static final int STAMP = 1;
     private static final int VERDICT_ID = 2;
     private static final int CLICK_ID = 3;

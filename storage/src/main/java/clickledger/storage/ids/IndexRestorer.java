@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Makes lost rows and locator files again. They are a function of the log, so replaying a segment's raw rows into an
+ * Makes lost locators again. They are a function of the log, so replaying a segment's raw rows into an
  * index that stands just before it gives the same bytes. A result is kept only if its size and checksum are those that
  * the checkpoint names.
  */
@@ -36,23 +36,35 @@ final class IndexRestorer {
         this.store = store;
         this.archive = archive;
         this.state = state;
-        segments = IndexState.decode(state, store).segments();
+        segments = IndexState.decode(state, store, archive).segments();
         wanted = new HashSet<>(lost);
     }
 
     void restore() {
+        keepUnarchivedRows();
         int known;
         do {
             known = foundDamaged.size();
             replayWanted();
         } while (foundDamaged.size() > known);
-        // What is left depends on segments that are no longer kept: it is in the oldest day, or a duplicate in it
-        // carries a click from before that. Only the whole archive can tell.
+        // What is left depends on segments that are no longer kept: it is in the oldest day. Only the whole archive can tell.
         segments.reversed().stream()
                 .filter(segment ->
                         isWanted(segment) && segments.getFirst().info().number() > 0)
                 .findFirst()
                 .ifPresent(last -> replay(0, last.info().number()));
+    }
+
+    private void keepUnarchivedRows() {
+        for (RowsFile rows : IndexState.decode(state, store, archive).rowsFiles()) {
+            try {
+                if (!archive.holds(rows.info().number())) {
+                    archive.keep(rows);
+                }
+            } catch (DamagedFileException _) {
+                // The replay stops at this segment, and the caller reports what is left.
+            }
+        }
     }
 
     private void replayWanted() {
@@ -71,8 +83,7 @@ final class IndexRestorer {
     }
 
     private boolean isWanted(Segment segment) {
-        Segment.Files files = segment.write();
-        return wanted.contains(files.rows()) || wanted.contains(files.locator());
+        return wanted.contains(segment.writeLocator());
     }
 
     /** Stops at a segment whose raw rows are lost too, since those after it depend on it. */
@@ -84,11 +95,8 @@ final class IndexRestorer {
                 rawRows(number).appendTo(index);
                 index.roll();
                 IdCheckpoint written = index.state().write();
-                List<FileRef> files = written.files();
-                for (FileRef file : files.subList(files.size() - 2, files.size())) {
-                    if (wanted.remove(file)) {
-                        scratch.publish(file);
-                    }
+                if (wanted.remove(written.files().getLast())) {
+                    scratch.publish(written.files().getLast());
                 }
                 index.checkpointSaved(written);
             }
@@ -96,8 +104,7 @@ final class IndexRestorer {
             // A file that the replay leans on may be damaged unnoticed, and is then restored first. Any other damage
             // leaves the wanted files as they are, and the caller reports them.
             segments.stream()
-                    .map(Segment::write)
-                    .flatMap(files -> Stream.of(files.rows(), files.locator()))
+                    .map(Segment::writeLocator)
                     .filter(file -> file.name().equals(damage.file()) && foundDamaged.add(file))
                     .forEach(wanted::add);
         }
@@ -105,14 +112,7 @@ final class IndexRestorer {
 
     private SegmentReplay rawRows(long number) {
         SegmentReplay rows = new SegmentReplay();
-        IndexState.Borders borders = IndexState.bordersOf(state);
-        if (archive.holds(number)) {
-            archive.scan(number, rows);
-        } else if (number >= borders.firstWithRows()) {
-            segments.get((int) (number - borders.firstKept())).scan(rows);
-        } else {
-            throw new DamagedFileException(Formats.rowsName(number), "the archive's copy is missing too");
-        }
+        archive.open(number).scan(rows);
         return rows;
     }
 
@@ -120,15 +120,14 @@ final class IndexRestorer {
         if (number == 0) {
             return IndexState.EMPTY;
         }
-        IndexState now = IndexState.decode(state, scratch);
+        IndexState now = IndexState.decode(state, scratch, archive);
         long firstKept = now.borders().firstKept();
         List<Segment> earlier = now.segments().subList(0, (int) (number - firstKept));
         SegmentInfo next = now.segments().get(earlier.size()).info();
         long expired = earlier.stream()
                 .filter(segment -> segment.info().lastStampMs() < next.firstStampMs() - ClickRules.HORIZON_MS)
                 .count();
-        long firstWithRows = Math.min(number, now.borders().firstWithRows());
         return new IndexState(
-                new IndexState.Borders(firstKept, firstWithRows, firstKept + expired), next.firstPosition(), earlier);
+                new IndexState.Borders(firstKept, firstKept + expired), next.firstPosition(), earlier, List.of());
     }
 }

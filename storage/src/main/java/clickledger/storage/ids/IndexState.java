@@ -1,31 +1,52 @@
 package clickledger.storage.ids;
 
+import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.IdCheckpoint;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatVersion;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The index's checkpoint state. It is packed by hand, since a busy shard has 40,000 segments. */
-record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
-    static final IndexState EMPTY = new IndexState(new Borders(0, 0, 0), 0, List.of());
+/**
+ * The index's checkpoint state. It is packed by hand, since a busy shard has 40,000 segments.
+ *
+ * @param rowsFiles those that a checkpoint of 0.1.0 names. They go with the next checkpoint
+ */
+record IndexState(Borders borders, long nextPosition, List<Segment> segments, List<RowsFile> rowsFiles) {
+    static final IndexState EMPTY = new IndexState(new Borders(0, 0), 0, List.of(), List.of());
 
-    /** Three segment numbers, in rising order: the first that is kept, that has a rows file, and in the horizon. */
-    record Borders(long firstKept, long firstWithRows, long firstLive) {}
+    private static final int FORMAT = 2;
+    private static final int FORMAT_WITH_ROWS_FILES = 1;
 
-    static Borders bordersOf(byte[] state) {
-        return readBorders(new ByteReader(state));
+    /** Two segment numbers, in rising order: the first that is kept, and the first in the horizon. */
+    record Borders(long firstKept, long firstLive) {}
+
+    /** Of a state that {@link #write} gave. */
+    static long firstKeptOf(byte[] state) {
+        ByteReader in = new ByteReader(state);
+        in.readUnsigned();
+        return in.readUnsigned();
     }
 
-    static IndexState decode(byte[] state, FileStore store) {
+    static IndexState decode(byte[] state, FileStore store, ArchivedRows archive) {
         ByteReader in = new ByteReader(state);
-        Borders borders = readBorders(in);
+        long format = in.readUnsigned();
+        boolean hasRowsFiles = format == FORMAT_WITH_ROWS_FILES;
+        if (!hasRowsFiles) {
+            FormatVersion.require("the id index's checkpoint", format, FORMAT);
+        }
+        long firstKept = in.readUnsigned();
+        long firstWithRows = hasRowsFiles ? in.readUnsigned() : Long.MAX_VALUE;
+        Borders borders = new Borders(firstKept, in.readUnsigned());
         long nextPosition = in.readUnsigned();
         List<Segment> segments = new ArrayList<>();
-        for (long number = borders.firstKept(); in.hasMore(); number++) {
+        List<RowsFile> rowsFiles = new ArrayList<>();
+        for (long number = firstKept; in.hasMore(); number++) {
             SegmentInfo info = new SegmentInfo(
                     number,
                     in.readUnsigned(),
@@ -34,53 +55,39 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
                     in.readUnsigned(),
                     in.readUnsigned());
             int newIds = (int) in.readUnsigned();
-            Segment.Files files = new Segment.Files(
-                    readFile(in, Formats.rowsName(number)), readFile(in, Formats.locatorName(number)));
-            Segment segment = new Segment(store, info, newIds, files);
-            if (number < borders.firstWithRows()) {
-                segment.dropRows();
+            if (hasRowsFiles) {
+                FileRef rows = readFile(in, Formats.rowsName(number));
+                if (number >= firstWithRows) {
+                    rowsFiles.add(new RowsFile(info, new CheckedFile(store, rows)));
+                }
             }
-            segments.add(segment);
+            segments.add(new Segment(store, archive, info, newIds, readFile(in, Formats.locatorName(number))));
         }
-        return new IndexState(borders, nextPosition, List.copyOf(segments));
+        return new IndexState(borders, nextPosition, List.copyOf(segments), List.copyOf(rowsFiles));
     }
 
-    /** Writes the segments that are still unwritten. */
+    /** Writes the locators that are still unwritten. */
     IdCheckpoint write() {
         ByteWriter out = new ByteWriter(64);
-        out.writeUnsigned(Formats.VERSION);
+        out.writeUnsigned(FORMAT);
         out.writeUnsigned(borders.firstKept());
-        out.writeUnsigned(borders.firstWithRows());
         out.writeUnsigned(borders.firstLive());
         out.writeUnsigned(nextPosition);
         List<FileRef> named = new ArrayList<>();
         for (Segment segment : segments) {
             SegmentInfo info = segment.info();
-            Segment.Files files = segment.write();
+            FileRef locator = segment.writeLocator();
             out.writeUnsigned(info.firstPosition());
             out.writeUnsigned(info.attempts());
             out.writeUnsigned(info.verdicts());
             out.writeUnsigned(info.firstStampMs());
             out.writeUnsigned(info.lastStampMs());
             out.writeUnsigned(segment.newIds());
-            writeFile(out, files.rows());
-            writeFile(out, files.locator());
-            if (info.number() >= borders.firstWithRows()) {
-                named.add(files.rows());
-            }
-            named.add(files.locator());
+            out.writeUnsigned(locator.sizeBytes());
+            out.writeSigned(locator.crc32c());
+            named.add(locator);
         }
         return new IdCheckpoint(out.toArray(), List.copyOf(named));
-    }
-
-    private static Borders readBorders(ByteReader in) {
-        Formats.requireVersion(in.readUnsigned(), "the id index's checkpoint");
-        return new Borders(in.readUnsigned(), in.readUnsigned(), in.readUnsigned());
-    }
-
-    private static void writeFile(ByteWriter out, FileRef file) {
-        out.writeUnsigned(file.sizeBytes());
-        out.writeSigned(file.crc32c());
     }
 
     private static FileRef readFile(ByteReader in, String name) {

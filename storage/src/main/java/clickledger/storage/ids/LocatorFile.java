@@ -81,6 +81,17 @@ final class LocatorFile implements Locator {
         }
     }
 
+    /** Adds the rising rows of the clicks with this hash, and how far back ids with it had their previous attempts. */
+    void clickRows(long hash, LongArrayList rows, LongArrayList segmentsBack) {
+        byte[] entries = readBucket(HashRange.top(hash, bucketBits));
+        for (int at = 0; at < entries.length; at += ENTRY_BYTES) {
+            long entry = entryAt(entries, at);
+            if (hasHash(entry, hash) && kindOf(entry) != LATEST_DUPLICATE) {
+                (kindOf(entry) == MOVED ? segmentsBack : rows).add(valueOf(entry));
+            }
+        }
+    }
+
     @Override
     public List<Match> matches(long[] hashes, boolean clicksOnly) {
         List<Match> matches = new ArrayList<>();

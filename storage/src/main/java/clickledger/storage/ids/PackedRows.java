@@ -13,13 +13,6 @@ record PackedRows(byte[] bytes, int length, int[] groupOffsets, int count, Sourc
     }
 
     @Override
-    public void forEach(Consumer<RowCursor> action) {
-        for (RowCursor row = new RowCursor(bytes, 0, length); row.next(); ) {
-            action.accept(row);
-        }
-    }
-
-    @Override
     public byte[][] sources() {
         return dictionary.unpack();
     }

@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import clickledger.core.ids.RawSegment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -60,6 +61,22 @@ final class RowCursor {
             }
         }
         return this;
+    }
+
+    /** Visits the rows that are left, of which the next has this position. */
+    void scan(long firstPosition, byte[][] sources, RawSegment.Visitor visitor) {
+        ByteWriter raw = new ByteWriter(1024);
+        for (long position = firstPosition; next(); position++) {
+            if (isVerdict()) {
+                visitor.verdict(position, stampMs, toVerdict());
+            } else {
+                raw.truncate(0);
+                copyAttempt(sources, raw);
+                AttemptRows attempt = new AttemptRows(raw.array(), 0, raw.size());
+                attempt.next();
+                visitor.attempt(position, stampMs, attempt);
+            }
+        }
     }
 
     long stampMs() {

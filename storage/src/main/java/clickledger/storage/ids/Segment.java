@@ -1,50 +1,49 @@
 package clickledger.storage.ids;
 
 import static java.util.Objects.requireNonNull;
-
+import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.ids.SegmentInfo;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickIds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A rolled segment. It is first in memory, then in its files too, then only there, and at last only its locator is left.
- * The loop moves it on; any thread may write or read it, and always finds the same content.
+ * A rolled segment. Its rows are in memory until the archive holds them, and its locator leads to them there. The loop
+ * moves it on; any thread may write or read it, and always finds the same content.
  */
 final class Segment implements RawSegment {
-    /** The rows file keeps its reference after it is dropped, since an unsaved checkpoint may still name it. */
-    record Files(FileRef rows, FileRef locator) {}
+    static final int NO_ROW = -1;
 
     private final FileStore store;
+    private final ArchivedRows archive;
     private final SegmentInfo info;
     private final int newIds;
-    private volatile @Nullable SegmentBuffer buffer;
-    private volatile @Nullable Files files;
-    private volatile boolean rowsDropped;
 
-    // Opened by the loop when it first needs them, and closed when the segment leaves the horizon.
-    private volatile @Nullable RowsFile openRows;
+    private volatile @Nullable SegmentBuffer buffer;
+    private volatile @Nullable FileRef locatorRef;
+
+    /** Opened by the loop when it first needs it, and closed when the segment leaves the horizon. */
     private volatile @Nullable LocatorFile openLocator;
 
-    Segment(FileStore store, SegmentBuffer buffer) {
+    Segment(FileStore store, ArchivedRows archive, SegmentBuffer buffer) {
         this.store = store;
+        this.archive = archive;
         this.buffer = buffer;
         info = buffer.info();
         newIds = buffer.newIds();
     }
 
-    Segment(FileStore store, SegmentInfo info, int newIds, Files files) {
+    Segment(FileStore store, ArchivedRows archive, SegmentInfo info, int newIds, FileRef locator) {
         this.store = store;
+        this.archive = archive;
         this.info = info;
         this.newIds = newIds;
-        this.files = files;
+        locatorRef = locator;
     }
 
     @Override
@@ -56,31 +55,57 @@ final class Segment implements RawSegment {
         return newIds;
     }
 
-    boolean isWritten() {
-        return files != null;
-    }
-
-    /** Writes the files, unless that is done. */
-    Files write() {
-        Files written = files;
+    /** Writes the locator, unless that is done. */
+    FileRef writeLocator() {
+        FileRef written = locatorRef;
         return written != null ? written : writeOnce();
     }
 
-    /** The click of the id, if it has a valid attempt here. On the loop only. */
+    /** Writes it first, if need be. */
+    LocatorFile locatorFile() {
+        LocatorFile open = openLocator;
+        return open != null ? open : new LocatorFile(new CheckedFile(store, writeLocator()), false);
+    }
+
+    /** Null once the rows are read from the archive. */
     @Nullable
-    KnownClick clickOf(long hash, byte[] id, int idOffset) {
-        SegmentBuffer inMemory = buffer;
-        if (inMemory != null) {
-            return inMemory.clickAt(inMemory.slotOf(hash, id, idOffset));
-        }
+    SegmentBuffer buffer() {
+        return buffer;
+    }
+
+    /** The row of the id's latest valid attempt here, by the files, or {@link #NO_ROW}. On the loop only. */
+    int latestRow(long hash, byte[] id, int idOffset) {
         LongArrayList rows = new LongArrayList();
         residentLocator().latestRows(hash, rows);
         for (int i = 0; i < rows.size(); i++) {
-            RowCursor row = residentRows().read((int) rows.getLong(i));
-            if (row.hasId(id, idOffset)) {
-                return row.click();
+            if (archived().idAt(info.firstPosition() + rows.getLong(i)).equals(ClickIds.unpack(id, idOffset))) {
+                return (int) rows.getLong(i);
             }
         }
+        return NO_ROW;
+    }
+
+    long stampAt(int row) {
+        return archived().stampAt(info.firstPosition() + row);
+    }
+
+    /**
+     * The id's latest click here, by the files. If there is none, it adds the segments in which ids with this hash had
+     * their previous valid attempts.
+     */
+    @Nullable
+    KnownClick latestClick(long hash, String clickId, LongArrayList earlierSegments) {
+        LongArrayList rows = new LongArrayList();
+        LongArrayList segmentsBack = new LongArrayList();
+        locatorFile().clickRows(hash, rows, segmentsBack);
+        for (int i = rows.size() - 1; i >= 0; i--) {
+            ArchivedRows.Reader reader = archived();
+            long position = info.firstPosition() + rows.getLong(i);
+            if (reader.idAt(position).equals(clickId)) {
+                return reader.clickAt(position);
+            }
+        }
+        segmentsBack.forEach(back -> earlierSegments.add(info.number() - back));
         return null;
     }
 
@@ -97,51 +122,25 @@ final class Segment implements RawSegment {
     Locator locator() {
         // The file is preferred, since the marks in memory can only be searched from end to end.
         SegmentBuffer inMemory = buffer;
-        if (inMemory != null && files == null) {
-            return inMemory.marks();
-        }
-        LocatorFile open = openLocator;
-        return open != null ? open : new LocatorFile(checked(write().locator()), false);
+        return inMemory != null && locatorRef == null ? inMemory.marks() : locatorFile();
     }
 
     /** Null once only the archive has them. */
     @Nullable
     Rows rows() {
         SegmentBuffer inMemory = buffer;
-        if (inMemory != null) {
-            return inMemory.packedRows();
-        }
-        if (rowsDropped) {
-            return null;
-        }
-        RowsFile open = openRows;
-        return open != null ? open : new RowsFile(checked(write().rows()));
+        return inMemory == null ? null : inMemory.packedRows();
     }
 
     @Override
     public void scan(Visitor visitor) {
-        Rows rows = rows();
-        if (rows == null) {
-            throw new IllegalStateException("segment " + info.number() + " is only in the archive");
+        SegmentBuffer inMemory = buffer;
+        if (inMemory != null) {
+            PackedRows rows = inMemory.packedRows();
+            new RowCursor(rows.bytes(), 0, rows.length()).scan(info.firstPosition(), rows.sources(), visitor);
+        } else {
+            archived().scan(visitor);
         }
-        byte[][] sources = rows.sources();
-        rows.forEach(new Consumer<>() {
-            private final ByteWriter raw = new ByteWriter(1024);
-            private long position = info.firstPosition();
-
-            @Override
-            public void accept(RowCursor row) {
-                if (row.isVerdict()) {
-                    visitor.verdict(position++, row.stampMs(), row.toVerdict());
-                    return;
-                }
-                raw.truncate(0);
-                row.copyAttempt(sources, raw);
-                AttemptRows attempt = new AttemptRows(raw.array(), 0, raw.size());
-                attempt.next();
-                visitor.attempt(position++, row.stampMs(), attempt);
-            }
-        });
     }
 
     long bufferBytes() {
@@ -150,37 +149,38 @@ final class Segment implements RawSegment {
     }
 
     long memoryBytes() {
-        RowsFile rows = openRows;
         LocatorFile locator = openLocator;
-        return bufferBytes() + (rows == null ? 0 : rows.memoryBytes()) + (locator == null ? 0 : locator.memoryBytes());
+        return bufferBytes() + (locator == null ? 0 : locator.memoryBytes());
     }
 
+    /** Whether {@link #dropBuffer} would return at once. */
+    boolean canDropBuffer() {
+        return locatorRef != null && archive.holds(info.number());
+    }
+
+    /** Writes whichever files this replica still lacks, and lets go of the memory. On the loop only. */
     void dropBuffer() {
-        write();
+        writeLocator();
+        if (!archive.holds(info.number())) {
+            archive.keep(this);
+        }
         buffer = null;
     }
 
     void leaveHorizon() {
-        openRows = null;
         openLocator = null;
     }
 
-    boolean hasRows() {
-        return !rowsDropped;
+    private ArchivedRows.Reader archived() {
+        return archive.open(info.number());
     }
 
-    void dropRows() {
-        rowsDropped = true;
-    }
-
-    private synchronized Files writeOnce() {
-        Files written = files;
+    private synchronized FileRef writeOnce() {
+        FileRef written = locatorRef;
         if (written == null) {
             SegmentBuffer inMemory = requireNonNull(buffer);
-            written = new Files(
-                    RowsFile.write(store, info.number(), inMemory.packedRows()),
-                    LocatorFile.write(store, info.number(), inMemory.marks(), inMemory.moves()));
-            files = written;
+            written = LocatorFile.write(store, info.number(), inMemory.marks(), inMemory.moves());
+            locatorRef = written;
         }
         return written;
     }
@@ -188,22 +188,9 @@ final class Segment implements RawSegment {
     private LocatorFile residentLocator() {
         LocatorFile open = openLocator;
         if (open == null) {
-            open = new LocatorFile(checked(write().locator()), true);
+            open = new LocatorFile(new CheckedFile(store, writeLocator()), true);
             openLocator = open;
         }
         return open;
-    }
-
-    private RowsFile residentRows() {
-        RowsFile open = openRows;
-        if (open == null) {
-            open = new RowsFile(checked(write().rows()));
-            openRows = open;
-        }
-        return open;
-    }
-
-    private CheckedFile checked(FileRef file) {
-        return new CheckedFile(store, file);
     }
 }

@@ -122,45 +122,6 @@ final class SegmentHistory implements IdHistory {
         return new SegmentSearch(this, archive);
     }
 
-    /**
-     * What {@link Segment#clickOf} would say if the segment still had its rows. If the id's click is older than every
-     * kept segment, the latest duplicate stands in for it.
-     */
-    @Nullable
-    KnownClick clickIn(SegmentInfo segment, String clickId) {
-        int index = (int) (segment.number() - info(0).number());
-        StoredAttempt latest = latestValid(index, clickId, false);
-        if (latest == null) {
-            return null;
-        }
-        StoredAttempt click = null;
-        for (; index >= 0 && click == null; index--) {
-            click = latestValid(index, clickId, true);
-        }
-        StoredAttempt first = click != null ? click : latest;
-        Attempt fields = first.attempt();
-        return new KnownClick(
-                fields.advertiserId(),
-                fields.adId(),
-                fields.eventTimeMs(),
-                fields.costMicros(),
-                first.stampMs(),
-                latest.stampMs());
-    }
-
-    private @Nullable StoredAttempt latestValid(int index, String clickId, boolean clicksOnly) {
-        for (Match match :
-                locator(index).matches(new long[] {hashOf(clickId)}, clicksOnly).reversed()) {
-            if (match.decision() != Decision.INVALID) {
-                StoredAttempt stored = read(index, List.of(match)).getFirst();
-                if (stored.attempt().clickId().equals(clickId)) {
-                    return stored;
-                }
-            }
-        }
-        return null;
-    }
-
     private List<StoredAttempt> read(int index, List<Match> matches) {
         List<StoredAttempt> attempts = new ArrayList<>();
         if (matches.isEmpty()) {
@@ -169,11 +130,9 @@ final class SegmentHistory implements IdHistory {
         SegmentInfo info = info(index);
         Rows rows = rows(index);
         if (rows == null) {
-            long[] positions = matches.stream()
-                    .mapToLong(match -> info.firstPosition() + match.row())
-                    .toArray();
-            for (ArchivedRows.Row row : archive.attemptsAt(info.number(), positions)) {
-                Match match = matches.get(attempts.size());
+            ArchivedRows.Reader reader = archive.open(info.number());
+            for (Match match : matches) {
+                ArchivedRows.Row row = reader.attemptAt(info.firstPosition() + match.row());
                 attempts.add(new StoredAttempt(row.position(), row.stampMs(), row.attempt(), match.decision()));
             }
             return attempts;

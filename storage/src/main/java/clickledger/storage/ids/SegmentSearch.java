@@ -96,7 +96,7 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
     }
 
     private Found<StoredAttempt> archivedAttempts(ClickFilter filter, Stretch stretch) {
-        Found<ArchivedRows.Row> found = archive.search(stretch.info().number())
+        Found<ArchivedRows.Row> found = archive.open(stretch.info().number())
                 .attempts(filter, stretch.fromPosition(), stretch.endPosition(), stretch.limit());
         if (found.rows().isEmpty()) {
             return new Found<>(List.of(), found.nextPosition());
@@ -125,7 +125,7 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
     private Found<VerdictRow> verdicts(Stretch stretch) {
         Rows rows = history.rows(stretch.index());
         return rows == null
-                ? archive.search(stretch.info().number())
+                ? archive.open(stretch.info().number())
                         .verdicts(stretch.fromPosition(), stretch.endPosition(), stretch.limit())
                 : scan(
                         rows,
@@ -139,7 +139,7 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
         long position = stretch.fromPosition();
         for (RowCursor row = null; position < stretch.endPosition() && picked.size() < stretch.limit(); position++) {
             if (row == null || !row.next()) {
-                row = rows.readOnFrom((int) (position - stretch.info().firstPosition()));
+                row = rows.read((int) (position - stretch.info().firstPosition()));
             }
             T result = picker.pick(position, row);
             if (result != null) {

@@ -51,7 +51,7 @@ public final class SegmentedIdIndex implements IdIndex {
     private long touched;
 
     SegmentedIdIndex(Settings settings, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
-        this(settings, files, archive, state == null ? IndexState.EMPTY : IndexState.decode(state, files));
+        this(settings, files, archive, state == null ? IndexState.EMPTY : IndexState.decode(state, files, archive));
     }
 
     SegmentedIdIndex(Settings settings, FileStore files, ArchivedRows archive, IndexState state) {
@@ -170,7 +170,7 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public void checkpointSaved(IdCheckpoint checkpoint) {
-        segments.saved(IndexState.bordersOf(checkpoint.state()));
+        segments.saved(IndexState.firstKeptOf(checkpoint.state()));
     }
 
     @Override
@@ -240,13 +240,17 @@ public final class SegmentedIdIndex implements IdIndex {
         return null;
     }
 
-    /** A segment within the horizon lacks its rows only while {@link IndexRestorer} replays the past. */
     private @Nullable KnownClick clickIn(Segment segment, long idHash, byte[] id, int idOffset) {
-        if (segment.hasRows()) {
-            return segment.clickOf(idHash, id, idOffset);
+        SegmentBuffer inMemory = segment.buffer();
+        if (inMemory != null) {
+            return inMemory.clickAt(inMemory.slotOf(idHash, id, idOffset));
         }
-        return new SegmentHistory(hash, archive, segments.rolled(), segments.open())
-                .clickIn(segment.info(), ClickIds.unpack(id, idOffset));
+        int row = segment.latestRow(idHash, id, idOffset);
+        if (row == Segment.NO_ROW) {
+            return null;
+        }
+        KnownClick click = segments.clickOf(segment.info().number(), idHash, ClickIds.unpack(id, idOffset));
+        return (click == null ? KnownClick.FORGOTTEN : click).repeatedAt(segment.stampAt(row));
     }
 
     private static @Nullable KnownClick withinHorizon(@Nullable KnownClick click, long stampMs) {

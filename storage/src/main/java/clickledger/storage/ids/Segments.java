@@ -1,5 +1,8 @@
 package clickledger.storage.ids;
 
+import org.jspecify.annotations.Nullable;
+import clickledger.core.ids.KnownClick;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.IdIndex;
@@ -27,25 +30,28 @@ final class Segments {
 
     private SegmentBuffer open;
     private long firstKept;
-    private long firstWithRows;
     private long firstLive;
     private long firstBuffered;
 
-    /** The borders of the newest durable checkpoint. Files before them are deleted. */
-    private IndexState.Borders saved;
+    /** The first segment of the newest durable checkpoint. Locators before it are deleted. */
+    private long firstSaved;
+
+    /** Those that the newest durable checkpoint names, if 0.1.0 wrote it. */
+    private List<RowsFile> rowsFiles;
 
     Segments(FileStore store, ArchivedRows archive, IndexState state, long bufferBudgetBytes) {
         this.store = store;
         this.archive = archive;
         this.bufferBudgetBytes = bufferBudgetBytes;
         rolled = state.segments();
-        saved = state.borders();
-        firstKept = saved.firstKept();
-        firstWithRows = saved.firstWithRows();
-        firstLive = saved.firstLive();
+        rowsFiles = state.rowsFiles();
+        firstKept = state.borders().firstKept();
+        firstSaved = firstKept;
+        firstLive = state.borders().firstLive();
         open = new SegmentBuffer(firstKept + rolled.size(), state.nextPosition());
         firstBuffered = open.number();
         deleteOrphans(state);
+        rowsFiles.stream().filter(rows -> !archive.holds(rows.info().number())).forEach(archive::keep);
     }
 
     SegmentBuffer open() {
@@ -82,17 +88,41 @@ final class Segments {
         }
     }
 
+    /**
+     * The click of an id that has a valid attempt in this segment, which is no longer in memory. A duplicate stores
+     * nothing of its click, so this follows the id's moves back. Null if the click is older than every kept segment.
+     */
+    @Nullable
+    KnownClick clickOf(long number, long hash, String clickId) {
+        // Ids that share the hash add false leads. Newest first, the id's own click is still the first that is met.
+        LongArrayList leads = LongArrayList.of(number);
+        long asked = Long.MAX_VALUE;
+        while (!leads.isEmpty()) {
+            leads.unstableSort(null);
+            long next = leads.popLong();
+            if (next >= firstKept && next < asked) {
+                asked = next;
+                KnownClick click = get(next).latestClick(hash, clickId, leads);
+                if (click != null) {
+                    return click;
+                }
+            }
+        }
+        return null;
+    }
+
     Segment roll() {
-        Segment segment = new Segment(store, open);
+        Segment segment = new Segment(store, archive, open);
         List<Segment> longer = new ArrayList<>(rolled.size() + 1);
         longer.addAll(rolled);
         longer.add(segment);
         rolled = Collections.unmodifiableList(longer);
         open = open.next();
-        if (open.number() - MAX_UNWRITTEN > firstBuffered) {
-            get(open.number() - MAX_UNWRITTEN - 1).write();
-        }
         dropBuffers();
+        if (open.number() - MAX_UNWRITTEN > firstBuffered && bufferBytes() > bufferBudgetBytes) {
+            // Copies take longer than the clicks do. Writing here bounds the memory, and slows the clicks.
+            get(firstBuffered++).dropBuffer();
+        }
         return segment;
     }
 
@@ -101,11 +131,8 @@ final class Segments {
             get(firstLive++).leaveHorizon();
         }
         dropBuffers();
-        while (firstWithRows < Math.min(firstLive, firstBuffered) && archive.holds(firstWithRows)) {
-            get(firstWithRows++).dropRows();
-        }
         long kept = firstKept;
-        while (kept < firstWithRows && get(kept).info().lastStampMs() < stampMs - IdIndex.HISTORY_MS) {
+        while (kept < Math.min(firstLive, firstBuffered) && get(kept).info().lastStampMs() < stampMs - IdIndex.HISTORY_MS) {
             kept++;
         }
         if (kept > firstKept) {
@@ -115,17 +142,15 @@ final class Segments {
     }
 
     IndexState state() {
-        return new IndexState(new IndexState.Borders(firstKept, firstWithRows, firstLive), open.nextPosition(), rolled);
+        return new IndexState(new IndexState.Borders(firstKept, firstLive), open.nextPosition(), rolled, List.of());
     }
 
-    void saved(IndexState.Borders borders) {
-        for (long number = saved.firstWithRows(); number < borders.firstWithRows(); number++) {
-            store.delete(Formats.rowsName(number));
+    void saved(long firstInCheckpoint) {
+        rowsFiles.forEach(rows -> store.delete(rows.file().ref().name()));
+        rowsFiles = List.of();
+        for (; firstSaved < firstInCheckpoint; firstSaved++) {
+            store.delete(Formats.locatorName(firstSaved));
         }
-        for (long number = saved.firstKept(); number < borders.firstKept(); number++) {
-            store.delete(Formats.locatorName(number));
-        }
-        saved = borders;
         dropBuffers();
     }
 
@@ -138,17 +163,21 @@ final class Segments {
     }
 
     private void dropBuffers() {
-        while (firstBuffered < open.number() && get(firstBuffered).isWritten() && hasTooManyBuffers()) {
+        while (firstBuffered < open.number() && get(firstBuffered).canDropBuffer() && hasTooManyBuffers()) {
             get(firstBuffered++).dropBuffer();
         }
     }
 
-    private boolean hasTooManyBuffers() {
+    private long bufferBytes() {
         long bytes = 0;
         for (long number = firstBuffered; number < open.number(); number++) {
             bytes += get(number).bufferBytes();
         }
-        return bytes > bufferBudgetBytes || open.number() - firstBuffered > MAX_BUFFERED || firstBuffered < firstLive;
+        return bytes;
+    }
+
+    private boolean hasTooManyBuffers() {
+        return bufferBytes() > bufferBudgetBytes || open.number() - firstBuffered > MAX_BUFFERED || firstBuffered < firstLive;
     }
 
     private void deleteOrphans(IndexState state) {
@@ -156,6 +185,7 @@ final class Segments {
         for (FileRef file : state.write().files()) {
             named.add(file.name());
         }
+        rowsFiles.forEach(rows -> named.add(rows.file().ref().name()));
         for (String name : store.list()) {
             if (name.startsWith(Formats.PREFIX) && !named.contains(name)) {
                 store.delete(name);

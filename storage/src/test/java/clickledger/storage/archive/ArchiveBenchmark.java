@@ -1,5 +1,7 @@
 package clickledger.storage.archive;
 
+import java.util.function.LongConsumer;
+import clickledger.core.ids.ArchivedRows;
 import clickledger.core.archive.ArchivedSegment;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
@@ -22,17 +24,26 @@ final class ArchiveBenchmark {
         for (int round = 0; round < 8; round++) {
             MemoryFileStore store = new MemoryFileStore();
             long start = cpuNs();
-            ArchivedSegment segment = format.write(store, ShardId.click(0), rows);
-            long written = cpuNs();
-            for (int i = 0; i < LOOKUPS; i++) {
-                format.attemptsAt(store, segment, new long[] {segment.firstPosition() + random.nextInt(ROWS)});
-            }
+            ArchivedSegment segment = format.write(store, ShardId.click(0), rows, null);
+            long writeNs = cpuNs() - start;
             System.out.printf(
-                    "write %d ns and %.1f bytes a row; one row from an unopened file %d us%n",
-                    (written - start) / ROWS,
+                    "write %d ns and %.1f bytes a row; an id %.1f us, a click %.1f us, a row of an unopened file %.0f us%n",
+                    writeNs / ROWS,
                     segment.attempts().ref().sizeBytes() / (double) ROWS,
-                    (cpuNs() - written) / LOOKUPS / 1000);
+                    lookupUs(random, position -> format.open(store, segment).idAt(position)),
+                    lookupUs(random, position -> format.open(store, segment).clickAt(position)),
+                    lookupUs(random, position -> unopened(store, segment).attemptAt(position)));
         }
+    }
+
+    private static ArchivedRows.Reader unopened(MemoryFileStore store, ArchivedSegment segment) {
+        return new ParquetArchive().open(store, segment);
+    }
+
+    private static double lookupUs(SplittableRandom random, LongConsumer read) {
+        long start = cpuNs();
+        random.longs(LOOKUPS, SampleSegment.FIRST_POSITION, SampleSegment.FIRST_POSITION + ROWS).forEach(read);
+        return (cpuNs() - start) / 1000.0 / LOOKUPS;
     }
 
     /** Random UUIDs, 3 million ads with Zipf skew, a viral ad with 40% of the clicks, and 5% up to 6 h late. */
@@ -41,10 +52,10 @@ final class ArchiveBenchmark {
         for (int i = 0; i < ROWS; i++) {
             long stampMs = 1_799_150_400_000L + i / 800 * 10L;
             long rank = random.nextInt(10) < 4 ? 1 : (long) Math.pow(3e6, random.nextDouble());
-            long ad = 1 + rank * 1_000_003 % 3_000_000;
+            long ad = rank == 1 ? 3_000_001 : rank;
             long ageMs = random.nextInt(random.nextInt(20) == 0 ? 21_600_000 : 2_000);
             String id = new UUID(random.nextLong(), random.nextLong()).toString();
-            String source = "pub-" + (long) Math.pow(1000, random.nextDouble());
+            String source = "pub-" + random.nextInt(1000);
             long cost = 10_000L * (1 + random.nextInt(200));
             rows.add(stampMs, new Attempt(id, 1 + ad % 400_000, ad, stampMs - ageMs, cost, source));
         }

@@ -1,5 +1,8 @@
 package clickledger.storage.archive;
 
+import clickledger.core.io.FileRef;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,7 +45,7 @@ class ParquetArchiveTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 1023, 1024, 1025, 131_072, 140_000})
+    @ValueSource(ints = {1, 2, 256, 257, 1023, 1024, 1025, 131_072, 140_000})
     void ourReaderAndDuckDbBothReadBackEveryField(int attempts) throws Exception {
         SampleSegment rows = awkwardRows(attempts, attempts);
         ArchivedSegment segment = write(rows);
@@ -92,13 +95,25 @@ class ParquetArchiveTest {
     }
 
     /** Replicas of different releases can repair each other's files from raw rows only while this holds. */
-    @Test
-    void theBytesOfAFileAreThoseOfEarlierReleases() {
-        assertThat(write(awkwardRows(1, 5000)).files().stream()
-                        .map(file -> file.ref().name()))
+    @ParameterizedTest
+    @CsvSource({
+        "dfc960f36c864fc5, 9f9aa1cd41a6ed81"
+    })
+    void aFileThatAnyReleaseListedIsMadeAgainAndRead(String attemptsHash, String verdictsHash) {
+        SampleSegment rows = awkwardRows(1, 5000);
+        ArchivedSegment listed = new ArchivedSegment(7, 0, 0, 0, listedAs(attemptsHash), listedAs(verdictsHash));
+
+        ArchivedSegment made = format.write(store, ShardId.click(3), rows, listed);
+
+        assertThat(store.list())
                 .containsExactly(
-                        "attempts-click-3-0000000007-dfc960f36c864fc5.parquet",
-                        "verdicts-click-3-0000000007-9f9aa1cd41a6ed81.parquet");
+                        "attempts-click-3-0000000007-" + attemptsHash + ".parquet",
+                        "verdicts-click-3-0000000007-" + verdictsHash + ".parquet");
+        assertThat(scan(made).attempts).isEqualTo(rows.attempts);
+    }
+
+    private static ArchiveFile listedAs(String hash) {
+        return new ArchiveFile(new FileRef(hash, 0, 0), hash, 0, 0, 0);
     }
 
     @Test
@@ -115,9 +130,9 @@ class ParquetArchiveTest {
                 .toList();
 
         long[] positions = wanted.stream().mapToLong(Row::position).toArray();
-        assertThat(format.attemptsAt(store, segment, positions)).isEqualTo(wanted);
+        assertThat(attemptsAt(segment, positions)).isEqualTo(wanted);
         long[] verdict = {rows.verdicts.getFirst().position()};
-        assertThatThrownBy(() -> format.attemptsAt(store, segment, verdict)).hasMessageContaining("has no attempt at");
+        assertThatThrownBy(() -> attemptsAt(segment, verdict)).hasMessageContaining("has no attempt at");
     }
 
     @Test
@@ -135,7 +150,7 @@ class ParquetArchiveTest {
         for (int bit = 0; bit < 8 * bytes.length; bit++) {
             bytes[bit / 8] ^= (byte) (1 << bit % 8);
             try {
-                assertThat(format.attemptsAt(store, segment, positions)).isEqualTo(wanted);
+                assertThat(attemptsAt(segment, positions)).isEqualTo(wanted);
             } catch (DamagedFileException expected) {
                 noticed++;
             }
@@ -150,18 +165,23 @@ class ParquetArchiveTest {
         ArchivedSegment segment = write(awkwardRows(3, 10));
         byte[] bytes = store.bytes(segment.attempts().ref().name());
         int key = new String(bytes, ISO_8859_1).indexOf(ParquetLayout.FORMAT_KEY);
-        bytes[new String(bytes, ISO_8859_1).indexOf('1', key)] = '2';
+        bytes[new String(bytes, ISO_8859_1).indexOf('2', key)] = '3';
 
-        assertThatThrownBy(() -> scan(segment)).hasMessageContaining("archive format 2");
+        assertThatThrownBy(() -> scan(segment)).hasMessageContaining("archive format 3");
     }
 
     private ArchivedSegment write(SampleSegment rows) {
-        return format.write(store, ShardId.click(3), rows);
+        return format.write(store, ShardId.click(3), rows, null);
+    }
+
+    /** With nothing cached. */
+    private List<Row> attemptsAt(ArchivedSegment segment, long[] positions) {
+        return Arrays.stream(positions).mapToObj(new ParquetArchive().open(store, segment)::attemptAt).toList();
     }
 
     private SampleSegment scan(ArchivedSegment segment) {
         SampleSegment read = new SampleSegment();
-        format.scan(store, segment, read);
+        format.open(store, segment).scan(read);
         return read;
     }
 

@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import clickledger.core.ids.VerdictRow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import clickledger.core.clicks.ClickRules;
@@ -68,8 +69,8 @@ final class CheckedIndex implements AutoCloseable {
             index.appendAttempts(rows, nowMs, (row, click) -> {
                 Attempt attempt = expected.next();
                 assertEquals(attempt.clickId(), ClickIds.unpack(rows.array(), rows.start(row)));
-                assertEquals(expectedClick(attempt.clickId()), click, attempt.clickId());
-                decisions.add(apply(attempt, click));
+                assertEquals(withinReach(expectedClick(attempt.clickId())), withinReach(click), attempt.clickId());
+                decisions.add(apply(attempt, expectedClick(attempt.clickId())));
                 return decisions.getLast();
             });
         }
@@ -81,7 +82,7 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     void append(Verdict verdict) {
-        log.add(new ModelArchive.VerdictRow(log.size(), nowMs, verdict));
+        log.add(new VerdictRow(log.size(), nowMs, verdict));
         index.appendVerdict(verdict, nowMs);
     }
 
@@ -102,6 +103,7 @@ final class CheckedIndex implements AutoCloseable {
 
     IdCheckpoint checkpoint() throws Exception {
         roll();
+        archive();
         IdCheckpoint checkpoint = index.checkpoint().call();
         index.checkpointSaved(checkpoint);
         return checkpoint;
@@ -117,7 +119,7 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     void checkFind(String id) {
-        assertEquals(expectedClick(id), index.find(id, nowMs), id);
+        assertEquals(withinReach(expectedClick(id)), withinReach(index.find(id, nowMs)), id);
     }
 
     void checkAllIds() {
@@ -151,6 +153,13 @@ final class CheckedIndex implements AutoCloseable {
     @Override
     public void close() {
         index.close();
+    }
+
+    /** The index may or may not remember the fields of a click that is older than its history. */
+    private KnownClick withinReach(KnownClick click) {
+        return click != null && click.stampMs() < nowMs - IdIndex.HISTORY_MS
+                ? KnownClick.FORGOTTEN.repeatedAt(click.lastAttemptMs())
+                : click;
     }
 
     private KnownClick expectedClick(String id) {

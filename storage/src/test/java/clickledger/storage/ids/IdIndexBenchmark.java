@@ -1,5 +1,10 @@
 package clickledger.storage.ids;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import clickledger.core.archive.ArchivedSegment;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.archive.ParquetArchive;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdCheckpoint;
@@ -37,29 +42,28 @@ final class IdIndexBenchmark {
     private static final OperatingSystemMXBean PROCESS =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-    /** Lets rows files go at the horizon. Nothing here looks further back. */
-    private static final class CompleteArchive implements ArchivedRows {
-        @Override
-        public Search search(long segment) {
-            throw new UnsupportedOperationException();
-        }
+    /** The archive of a shard that has one replica. */
+    private final class LoneArchive implements ArchivedRows {
+        private final ParquetArchive format = new ParquetArchive();
+        private final Map<Long, ArchivedSegment> written = new ConcurrentHashMap<>();
 
         @Override
         public boolean holds(long segment) {
-            return true;
+            return written.containsKey(segment);
         }
 
         @Override
-        public List<Row> attemptsAt(long segment, long[] positions) {
-            throw new UnsupportedOperationException();
+        public void keep(RawSegment segment) {
+            written.put(segment.info().number(), format.write(files, ShardId.click(0), segment, null));
         }
 
         @Override
-        public void scan(long segment, RawSegment.Visitor visitor) {
-            throw new UnsupportedOperationException();
+        public Reader open(long segment) {
+            return format.open(files, written.get(segment));
         }
     }
 
+    private final LoneArchive archive = new LoneArchive();
     private final DiskFileStore files;
     private final ExecutorService writer;
     private final BenchmarkTraffic traffic =
@@ -84,7 +88,7 @@ final class IdIndexBenchmark {
                 ExecutorService writer = Executors.newSingleThreadExecutor()) {
             new IdIndexBenchmark(files, writer).run();
             files.list().stream()
-                    .filter(name -> name.startsWith(Formats.PREFIX))
+                    .filter(name -> name.startsWith(Formats.PREFIX) || name.endsWith(".parquet"))
                     .forEach(files::delete);
         }
     }
@@ -101,10 +105,9 @@ final class IdIndexBenchmark {
             roll();
         }
         IdCheckpoint checkpoint = writing.get();
-        double live = Math.min(IDS, HORIZON_IDS);
         System.out.printf(
-                "disk: rows %.1f B/click in the horizon, locators %.2f B/click%n",
-                bytes(checkpoint, ".rows") / live, bytes(checkpoint, ".locator") / (double) IDS);
+                "disk: locators %.2f B/click%n",
+                bytes(checkpoint, ".locator") / (double) IDS);
         index.close();
         long startNs = System.nanoTime();
         index = open(checkpoint.state());
@@ -124,7 +127,7 @@ final class IdIndexBenchmark {
                 new IdHash(1),
                 FingerprintTable.DEFAULT_MAX_PART_LINES,
                 Math.min(SegmentedIdIndex.ROOMY_TABLE_BYTES, BUDGET_BYTES / 2));
-        return new SegmentedIdIndex(settings, files, new CompleteArchive(), state);
+        return new SegmentedIdIndex(settings, files, archive, state);
     }
 
     private void append(boolean oldIdsOnly) throws Exception {
@@ -152,7 +155,8 @@ final class IdIndexBenchmark {
     }
 
     private void roll() throws Exception {
-        index.roll();
+        RawSegment rolled = index.roll();
+        writer.execute(() -> archive.keep(rolled));
         if (writing.isDone() && writing.get() != null) {
             index.checkpointSaved(writing.get());
         }

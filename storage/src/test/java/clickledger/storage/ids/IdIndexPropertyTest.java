@@ -110,10 +110,7 @@ class IdIndexPropertyTest {
                 IdCheckpoint checkpoint = checked.checkpoint();
                 assertEquals(
                         checkpoint.files().stream().map(FileRef::name).sorted().toList(),
-                        Stream.of(".rows", ".locator")
-                                .flatMap(suffix -> checked.names(suffix).stream())
-                                .sorted()
-                                .toList());
+                        checked.names(".locator"));
             }
             case 5, 6 ->
                 checked.checkClicks(

@@ -24,7 +24,7 @@ class IndexRestorerTest {
     @CsvSource({"1, 3, 100", "2, 3, 10", "3, 20, 5", "4, 20, 50", "5, 90, 100", "6, 90, 10"})
     void restoresLostFilesByteForByte(long seed, int days, int lostPercent) throws Exception {
         Random random = new Random(seed);
-        IdCheckpoint checkpoint = fill(random, days, true);
+        IdCheckpoint checkpoint = fill(random, days);
         Map<String, byte[]> before = contents();
 
         restore(checkpoint, lose(checkpoint, _ -> random.nextInt(100) < lostPercent));
@@ -35,18 +35,8 @@ class IndexRestorerTest {
     }
 
     @Test
-    void restoresTheLocatorsOfUnarchivedSegmentsFromTheirRows() throws Exception {
-        IdCheckpoint checkpoint = fill(new Random(7), 3, false);
-        Map<String, byte[]> before = contents();
-
-        restore(checkpoint, lose(checkpoint, file -> file.name().endsWith(".locator")));
-
-        assertSameContents(before);
-    }
-
-    @Test
     void alsoRestoresTheDamagedFilesThatItLeansOn() throws Exception {
-        IdCheckpoint checkpoint = fill(new Random(9), 3, true);
+        IdCheckpoint checkpoint = fill(new Random(9), 3);
         Map<String, byte[]> before = contents();
         before.replaceAll((_, bytes) -> bytes.clone());
         checked.files.bytes(Formats.locatorName(19))[50] ^= 1;
@@ -58,8 +48,9 @@ class IndexRestorerTest {
 
     @Test
     void leavesAloneWhatItHasNoSourceFor() throws Exception {
-        IdCheckpoint checkpoint = fill(new Random(8), 3, false);
-        List<FileRef> lost = lose(checkpoint, file -> file.name().equals(Formats.rowsName(5)));
+        IdCheckpoint checkpoint = fill(new Random(8), 3);
+        checked.archive.lose(5);
+        List<FileRef> lost = lose(checkpoint, file -> file.name().equals(Formats.locatorName(5)));
         Map<String, byte[]> rest = contents();
 
         restore(checkpoint, lost);
@@ -67,7 +58,7 @@ class IndexRestorerTest {
         assertSameContents(rest);
     }
 
-    private IdCheckpoint fill(Random random, int days, boolean archive) throws Exception {
+    private IdCheckpoint fill(Random random, int days) throws Exception {
         RandomTraffic traffic = new RandomTraffic(random);
         int steps = 400;
         for (int step = 0; step < steps; step++) {
@@ -75,12 +66,6 @@ class IndexRestorerTest {
             checked.append(traffic.batch(1 + random.nextInt(40), checked.nowMs));
             checked.append(List.of(checked.attempt("probe")));
             checked.append(traffic.verdict());
-            if (archive) {
-                checked.archive();
-            }
-        }
-        checked.roll();
-        if (archive) {
             checked.archive();
         }
         IdCheckpoint checkpoint = checked.checkpoint();

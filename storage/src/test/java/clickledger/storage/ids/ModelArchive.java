@@ -1,5 +1,12 @@
 package clickledger.storage.ids;
 
+import java.util.Comparator;
+import clickledger.core.ids.VerdictRow;
+import clickledger.core.ids.KnownClick;
+import clickledger.core.ids.ClickFilter;
+import clickledger.core.ids.RowSearch.Found;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.model.Attempt;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.model.AttemptRows;
@@ -13,12 +20,7 @@ import java.util.Map;
 
 /** An archive on the heap, filled through {@link RawSegment} as the real one is. */
 final class ModelArchive implements ArchivedRows {
-    record VerdictRow(long position, long stampMs, Verdict verdict) {}
-
-    private record Content(Map<Long, Row> attempts, List<VerdictRow> verdicts) {}
-
     private final Map<Long, Content> segments = new HashMap<>();
-    int reads;
 
     /** Archives the segment, and returns its rows in order. */
     List<Object> add(RawSegment segment) {
@@ -38,6 +40,7 @@ final class ModelArchive implements ArchivedRows {
             }
         });
         segments.put(segment.info().number(), content);
+        rows.sort(Comparator.comparingLong(row -> row instanceof Row attempt ? attempt.position() : ((VerdictRow) row).position()));
         return rows;
     }
 
@@ -47,27 +50,64 @@ final class ModelArchive implements ArchivedRows {
     }
 
     @Override
-    public List<Row> attemptsAt(long segment, long[] positions) {
-        reads++;
-        return Arrays.stream(positions)
-                .mapToObj(segments.get(segment).attempts()::get)
-                .toList();
+    public void keep(RawSegment segment) {
+        add(segment);
     }
 
     @Override
-    public void scan(long segment, RawSegment.Visitor visitor) {
-        for (Row row : segments.get(segment).attempts().values()) {
-            AttemptRows packed = new AttemptRows(AttemptRows.pack(List.of(row.attempt())));
-            packed.next();
-            visitor.attempt(row.position(), row.stampMs(), packed);
+    public Reader open(long segment) {
+        if (!holds(segment)) {
+            throw new DamagedFileException("archive segment " + segment, "it is missing");
         }
-        for (VerdictRow row : segments.get(segment).verdicts()) {
-            visitor.verdict(row.position(), row.stampMs(), row.verdict());
-        }
+        return segments.get(segment);
     }
 
-    @Override
-    public Search search(long segment) {
-        throw new UnsupportedOperationException();
+    void lose(long segment) {
+        segments.remove(segment);
+    }
+
+    private record Content(Map<Long, Row> attempts, List<VerdictRow> verdicts) implements Reader {
+        @Override
+        public Row attemptAt(long position) {
+            return attempts.get(position);
+        }
+
+        @Override
+        public String idAt(long position) {
+            return attemptAt(position).attempt().clickId();
+        }
+
+        @Override
+        public long stampAt(long position) {
+            return attemptAt(position).stampMs();
+        }
+
+        @Override
+        public KnownClick clickAt(long position) {
+            Attempt click = attemptAt(position).attempt();
+            long stampMs = stampAt(position);
+            return new KnownClick(
+                    click.advertiserId(), click.adId(), click.eventTimeMs(), click.costMicros(), stampMs, stampMs);
+        }
+
+        @Override
+        public void scan(RawSegment.Visitor visitor) {
+            for (Row row : attempts.values()) {
+                AttemptRows packed = new AttemptRows(AttemptRows.pack(List.of(row.attempt())));
+                packed.next();
+                visitor.attempt(row.position(), row.stampMs(), packed);
+            }
+            verdicts.forEach(row -> visitor.verdict(row.position(), row.stampMs(), row.verdict()));
+        }
+
+        @Override
+        public Found<Row> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Found<VerdictRow> verdicts(long fromPosition, long endPosition, int limit) {
+            throw new UnsupportedOperationException();
+        }
     }
 }

@@ -52,40 +52,36 @@ class SegmentedIdIndexTest {
     }
 
     @Test
-    void duplicatesCarryTheirClickPastItsOwnFiles() throws Exception {
+    void duplicatesLeadBackToTheirClickAndOutliveIt() throws Exception {
         long clickMs = checked.nowMs;
         checked.append(List.of(new Attempt("a", 1, 2, clickMs - 5, 3, null)));
-        for (int day = 0; day < 70; day++) {
+        for (int day = 1; day <= 70; day++) {
             checked.advance(ClickRules.HORIZON_MS);
-            checked.append(List.of(checked.attempt("a")));
+            assertEquals(List.of(DUPLICATE), checked.append(List.of(checked.attempt("a"))));
             checked.reopen();
-            checked.archive();
+            if (day == 61) {
+                assertEquals(
+                        new KnownClick(1, 2, clickMs - 5, 3, clickMs, checked.nowMs),
+                        checked.index.find("a", checked.nowMs));
+            }
         }
         assertFalse(checked.files.list().contains(Formats.locatorName(0)));
-        assertEquals(
-                new KnownClick(1, 2, clickMs - 5, 3, clickMs, checked.nowMs), checked.index.find("a", checked.nowMs));
+        assertEquals(KnownClick.FORGOTTEN.repeatedAt(checked.nowMs), checked.index.find("a", checked.nowMs));
     }
 
     @Test
-    void rowsGoOnlyOnceExpiredArchivedAndCheckpointed() throws Exception {
+    void aLocatorGoesOnlyOnceExpiredAndCheckpointed() throws Exception {
         List<Attempt> attempts = appendNew(10);
         checked.checkpoint();
         checked.advance(ClickRules.HORIZON_MS + 1);
         checked.checkpoint();
-        assertEquals(1, checked.names(".rows").size());
-
-        checked.archive();
-        Callable<IdCheckpoint> capturedBefore = checked.index.checkpoint();
-        checked.advance(0);
-        checked.index.checkpointSaved(capturedBefore.call());
-        assertEquals(1, checked.names(".rows").size());
-
-        checked.checkpoint();
-        assertEquals(List.of(Formats.locatorName(0)), checked.files.list());
         checked.checkClicks(attempts);
-        assertEquals(1, checked.archive.reads);
 
+        Callable<IdCheckpoint> capturedBefore = checked.index.checkpoint();
         checked.advance(IdIndex.HISTORY_MS);
+        checked.index.checkpointSaved(capturedBefore.call());
+        assertEquals(List.of(Formats.locatorName(0)), checked.files.list());
+
         checked.reopen();
         assertEquals(List.of(), checked.files.list());
         assertEquals(10, checked.index.nextPosition());
@@ -99,20 +95,24 @@ class SegmentedIdIndexTest {
         IdCheckpoint first = captured.call();
         checked.index.checkpoint().call();
 
+        checked.archive();
         checked.reopen(first);
 
         assertEquals(1000, checked.index.nextPosition());
-        assertEquals(List.of(Formats.locatorName(0), Formats.rowsName(0)), checked.files.list());
+        assertEquals(List.of(Formats.locatorName(0)), checked.files.list());
         assertEquals(null, checked.index.find("id-1000", checked.nowMs));
         checked.checkFind("id-999");
     }
 
     @Test
     void segmentsThatNobodyWritesTakeBoundedMemory() {
+        checked.close();
+        checked = new CheckedIndex(CheckedIndex.settings(1000, 1 << 20));
         for (int segment = 0; segment < 50; segment++) {
             appendNew(1000);
         }
-        assertEquals(47, checked.names(".rows").size());
+        assertEquals(47, checked.names(".locator").size());
+        checked.checkAllIds();
         assertTrue(checked.index.memoryBytes() - checked.index.tableBytes() < 400_000);
     }
 
@@ -180,9 +180,9 @@ class SegmentedIdIndexTest {
     @Test
     void aNewerFormatIsRefused() throws Exception {
         IdCheckpoint checkpoint = checked.checkpoint();
-        checkpoint.state()[0] = 2;
+        checkpoint.state()[0] = 3;
         Exception refusal = assertThrows(IllegalStateException.class, () -> checked.reopen(checkpoint));
-        assertTrue(refusal.getMessage().contains("has format 2, and this release reads 1"), refusal.getMessage());
+        assertTrue(refusal.getMessage().contains("has format 3, and this release reads 2"), refusal.getMessage());
     }
 
     /** Replicas of different releases exchange these files by checksum, so version 1 must stay as it is. */
@@ -194,7 +194,7 @@ class SegmentedIdIndexTest {
         checked.append(traffic.batch(300, checked.nowMs));
         checked.append(new Verdict("v1", "c1", Verdict.Action.VOID, "farm", 5L, "admin"));
         assertEquals(
-                List.of(997953777, 1481844787, -853366274, 1564336593),
+                List.of(1481844787, 1564336593),
                 checked.checkpoint().files().stream().map(FileRef::crc32c).toList());
     }
 

@@ -1,0 +1,106 @@
+package clickledger.storage.archive;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageLocation;
+import org.apache.parquet.format.Util;
+
+/** Where a file's pages lie. A column chunk's offset index is read when it is first needed. Safe for any thread. */
+final class PageIndex {
+    private record Chunk(long pagesOffset, long indexOffset, int indexBytes) {}
+
+    private static final int TRAILER_BYTES = 8;
+    private static final int CHUNK_OVERHEAD_BYTES = 64;
+
+    private final List<Column> schema;
+    private final ParquetLayout layout;
+    private final int rows;
+    private final List<Chunk> chunks;
+
+    /** For each chunk, where its pages start and the last ends, counted from the first. */
+    private final AtomicReferenceArray<int[]> bounds;
+
+    PageIndex(StoredFile file, List<Column> schema, int rows) {
+        this.schema = schema;
+        this.rows = rows;
+        long trailerAt = file.ref().sizeBytes() - TRAILER_BYTES;
+        int footerBytes = ByteBuffer.wrap(file.read(trailerAt, TRAILER_BYTES))
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .getInt();
+        FileMetaData footer = file.parse(file.read(trailerAt - footerBytes, footerBytes), Util::readFileMetaData);
+        layout = layoutOf(file, footer);
+        file.check(
+                footer.getRow_groupsSize() == Math.ceilDiv(rows, ParquetLayout.GROUP_ROWS)
+                        && footer.getRow_groups().stream().allMatch(group -> group.getColumnsSize() == schema.size()),
+                "its row groups don't match the manifest");
+        chunks = footer.getRow_groups().stream()
+                .flatMap(group -> group.getColumns().stream())
+                .map(chunk -> chunkOf(file, chunk))
+                .toList();
+        bounds = new AtomicReferenceArray<>(chunks.size());
+    }
+
+    ParquetLayout layout() {
+        return layout;
+    }
+
+    /** The page that holds the row, as it is stored. */
+    byte[] readPage(StoredFile file, int column, int row) {
+        int group = row / ParquetLayout.GROUP_ROWS;
+        int pageRows = layout.pageRows(schema.get(column));
+        int number = group * schema.size() + column;
+        int[] starts = bounds.get(number);
+        if (starts == null) {
+            int groupRows = Math.min(ParquetLayout.GROUP_ROWS, rows - group * ParquetLayout.GROUP_ROWS);
+            starts = readBounds(file, chunks.get(number), Math.ceilDiv(groupRows, pageRows));
+            bounds.set(number, starts);
+        }
+        int page = row % ParquetLayout.GROUP_ROWS / pageRows;
+        return file.read(chunks.get(number).pagesOffset() + starts[page], starts[page + 1] - starts[page]);
+    }
+
+    /** The memory that it takes once every chunk's index is read. */
+    int fullBytes() {
+        return chunks.size() * CHUNK_OVERHEAD_BYTES
+                + schema.stream()
+                        .mapToInt(column -> Integer.BYTES * (rows / layout.pageRows(column)))
+                        .sum();
+    }
+
+    private static ParquetLayout layoutOf(StoredFile file, FileMetaData footer) {
+        file.check(footer.getKey_value_metadataSize() == 1, "it has no format number");
+        String format = footer.getKey_value_metadata().getFirst().getValue();
+        return Arrays.stream(ParquetLayout.values())
+                .filter(known -> known.format().equals(format))
+                .findFirst()
+                .orElseThrow(() -> file.damage("it has archive format " + format + ", which this release can't read"));
+    }
+
+    private static Chunk chunkOf(StoredFile file, ColumnChunk chunk) {
+        file.check(chunk.isSetMeta_data(), "a column has no metadata");
+        return new Chunk(
+                chunk.getMeta_data().getData_page_offset(),
+                chunk.getOffset_index_offset(),
+                chunk.getOffset_index_length());
+    }
+
+    private static int[] readBounds(StoredFile file, Chunk chunk, int pages) {
+        List<PageLocation> locations = file.parse(
+                        file.read(chunk.indexOffset(), chunk.indexBytes()), Util::readOffsetIndex)
+                .getPage_locations();
+        file.check(locations.size() == pages, "its offset index has the wrong length");
+        int[] starts = new int[pages + 1];
+        for (int page = 0; page < pages; page++) {
+            // A wrong offset might lead to another sound page, so the pages must follow each other without a gap.
+            PageLocation location = locations.get(page);
+            file.check(location.getOffset() == chunk.pagesOffset() + starts[page], "its offset index has a gap");
+            starts[page + 1] = starts[page] + location.getCompressed_page_size();
+        }
+        return starts;
+    }
+}
