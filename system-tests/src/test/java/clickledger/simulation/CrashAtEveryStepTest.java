@@ -61,7 +61,12 @@ class CrashAtEveryStepTest {
                 return true;
             });
         }
-        schedule.work(40, 2);
+        schedule.work(20, 2);
+        // Files are deleted only after a merge, and that takes several checkpoints with verdicts.
+        for (int round = 0; round < 4; round++) {
+            schedule.sendVerdicts(1);
+            schedule.sendThenSkip(16, 1);
+        }
         long endMs = schedule.sealAll();
         List<String> beforeTheAudit = List.copyOf(steps);
         world.nodes().forEach(node -> node.crashWhen(_ -> false));

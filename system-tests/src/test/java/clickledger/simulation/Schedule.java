@@ -88,14 +88,16 @@ final class Schedule {
             if (kind < 12) {
                 sendAttempts(1 + random.nextInt(6));
             } else if (kind < 16) {
-                writers.sendVerdicts(Stream.generate(traffic::verdict)
-                        .limit(1 + random.nextInt(3))
-                        .toList());
+                sendVerdicts(1 + random.nextInt(3));
             } else if (kind < 18) {
                 long nextMs = traffic.nextTimeMs(time.nowMs());
                 time.advanceTo(nextMs < world.spec().createdAtMs() + days * DAY_MS ? nextMs : time.nowMs() + 1);
             }
         }
+    }
+
+    void sendVerdicts(int count) {
+        writers.sendVerdicts(Stream.generate(traffic::verdict).limit(count).toList());
     }
 
     /** Steady traffic: one request, and when it is answered, a step of the clock. */

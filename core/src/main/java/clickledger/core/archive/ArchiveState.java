@@ -1,9 +1,9 @@
 package clickledger.core.archive;
 
-import java.util.stream.Stream;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.io.FileRef;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The archive's part of a checkpoint.
@@ -18,7 +18,9 @@ public record ArchiveState(List<Day> days, List<ArchivedSegment> listed, List<Se
     public List<FileRef> files() {
         return Stream.concat(
                         days.stream().map(Day::part),
-                        listed.stream().flatMap(segment -> segment.files().stream()).map(ArchiveFile::ref))
+                        listed.stream()
+                                .flatMap(segment -> segment.files().stream())
+                                .map(ArchiveFile::ref))
                 .toList();
     }
 

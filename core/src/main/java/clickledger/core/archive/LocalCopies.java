@@ -1,14 +1,11 @@
 package clickledger.core.archive;
 
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +14,11 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The archive files on this replica's disk. Which ones it has is not replicated and not checkpointed: the folder says.
@@ -94,7 +93,11 @@ final class LocalCopies implements ArchivedRows {
 
     @Override
     public void keep(RawSegment rows) {
-        wrote(format.write(context.files(), context.shard(), rows, catalog.listed(rows.info().number())));
+        wrote(format.write(
+                context.files(),
+                context.shard(),
+                rows,
+                catalog.listed(rows.info().number())));
     }
 
     private ArchivedSegment wrote(ArchivedSegment segment) {

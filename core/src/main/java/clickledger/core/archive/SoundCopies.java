@@ -1,12 +1,12 @@
 package clickledger.core.archive;
 
-import clickledger.core.io.MemoryFileStore;
-import clickledger.core.replica.ShardId;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

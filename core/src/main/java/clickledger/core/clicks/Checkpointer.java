@@ -88,12 +88,7 @@ final class Checkpointer {
             Capture capture, IdCheckpoint savedIds, VerdictStore.Flushed flushed, Outbox.State savedOutbox) {
         ArchiveState archived = capture.archive().join();
         SavedShard state = new SavedShard(
-                SavedShard.FORMAT,
-                capture.machine(),
-                savedIds.state(),
-                flushed.state(),
-                savedOutbox,
-                archived);
+                SavedShard.FORMAT, capture.machine(), savedIds.state(), flushed.state(), savedOutbox, archived);
         List<FileRef> files = Stream.of(savedIds.files(), flushed.files(), savedOutbox.files(), archived.files())
                 .flatMap(List::stream)
                 .toList();

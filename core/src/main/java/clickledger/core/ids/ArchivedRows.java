@@ -1,7 +1,6 @@
 package clickledger.core.ids;
 
 import clickledger.core.model.Attempt;
-import java.util.List;
 
 /** What the id index needs of this replica's Parquet files, which are the only stored copy of its rows. */
 public interface ArchivedRows {

@@ -1,21 +1,16 @@
 package clickledger.storage.archive;
 
-import org.jspecify.annotations.Nullable;
-import clickledger.core.archive.ArchiveFile;
 import clickledger.core.archive.ArchiveFormat;
 import clickledger.core.archive.ArchivedSegment;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.ids.SegmentInfo;
-import clickledger.core.ids.VerdictRow;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The archive as Parquet files, which docs/internals/archive.md describes. */
 public final class ParquetArchive implements ArchiveFormat {
@@ -28,7 +23,8 @@ public final class ParquetArchive implements ArchiveFormat {
                     PendingFile verdicts = new PendingFile(layout, VerdictTable.NAME, VerdictTable.SCHEMA)) {
                 segment.scan(new Splitter(attempts, verdicts));
                 SegmentInfo info = segment.info();
-                if (attempts.writer().rows() != info.attempts() || verdicts.writer().rows() != info.verdicts()) {
+                if (attempts.writer().rows() != info.attempts()
+                        || verdicts.writer().rows() != info.verdicts()) {
                     throw new IllegalStateException("the rows of " + info + " don't match its counts");
                 }
                 if (listed == null || (attempts.is(listed.attempts()) && verdicts.is(listed.verdicts()))) {

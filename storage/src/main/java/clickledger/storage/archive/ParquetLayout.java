@@ -1,6 +1,7 @@
 package clickledger.storage.archive;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.zip.CRC32;
 
 /** What the writer and the reader agree on, beyond the Parquet standard. The newest format comes first. */

@@ -5,10 +5,10 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** Reads single values of a file that {@link ParquetWriter} wrote. One thread only. */
 final class ParquetReader {

@@ -132,8 +132,7 @@ final class ParquetWriter implements AutoCloseable {
         elements.add(new SchemaElement("row").setNum_children(schema.size()));
         schema.forEach(column -> elements.add(column.schemaElement()));
         FileMetaData metadata = new FileMetaData(PARQUET_VERSION, elements, rows, groups).setCreated_by("clickledger");
-        metadata.addToKey_value_metadata(
-                new KeyValue(ParquetLayout.FORMAT_KEY).setValue(layout.format()));
+        metadata.addToKey_value_metadata(new KeyValue(ParquetLayout.FORMAT_KEY).setValue(layout.format()));
         schema.forEach(_ -> metadata.addToColumn_orders(ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
         ByteArrayOutputStream footer = new ByteArrayOutputStream();
         Util.writeFileMetaData(metadata, footer);

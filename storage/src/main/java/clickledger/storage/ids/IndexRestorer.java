@@ -10,7 +10,6 @@ import clickledger.core.io.FileStore;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Makes lost locators again. They are a function of the log, so replaying a segment's raw rows into an
@@ -47,7 +46,8 @@ final class IndexRestorer {
             known = foundDamaged.size();
             replayWanted();
         } while (foundDamaged.size() > known);
-        // What is left depends on segments that are no longer kept: it is in the oldest day. Only the whole archive can tell.
+        // What is left depends on segments that are no longer kept: it is in the oldest day. Only the whole archive can
+        // tell.
         segments.reversed().stream()
                 .filter(segment ->
                         isWanted(segment) && segments.getFirst().info().number() > 0)

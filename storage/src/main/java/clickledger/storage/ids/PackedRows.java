@@ -1,7 +1,5 @@
 package clickledger.storage.ids;
 
-import java.util.function.Consumer;
-
 /** The first {@code count} rows of a {@link RowWriter}, which fill the first {@code length} bytes. */
 record PackedRows(byte[] bytes, int length, int[] groupOffsets, int count, SourceDictionary.Packed dictionary)
         implements Rows {

@@ -1,12 +1,12 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.RawSegment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.core.ids.ClickFilter;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.KnownClick;
+import clickledger.core.ids.RawSegment;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.Attempt;

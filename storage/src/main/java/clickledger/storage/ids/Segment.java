@@ -1,6 +1,7 @@
 package clickledger.storage.ids;
 
 import static java.util.Objects.requireNonNull;
+
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;

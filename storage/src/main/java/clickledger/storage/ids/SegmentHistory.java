@@ -2,13 +2,10 @@ package clickledger.storage.ids;
 
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdHistory;
-import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RowSearch;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.ids.StoredAttempt;
-import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickIds;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,18 +1,18 @@
 package clickledger.storage.ids;
 
-import org.jspecify.annotations.Nullable;
-import clickledger.core.ids.KnownClick;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.IdIndex;
+import clickledger.core.ids.KnownClick;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's open segment and its rolled ones, and how long each keeps its memory and its files. On the loop only. */
 final class Segments {
@@ -132,7 +132,8 @@ final class Segments {
         }
         dropBuffers();
         long kept = firstKept;
-        while (kept < Math.min(firstLive, firstBuffered) && get(kept).info().lastStampMs() < stampMs - IdIndex.HISTORY_MS) {
+        while (kept < Math.min(firstLive, firstBuffered)
+                && get(kept).info().lastStampMs() < stampMs - IdIndex.HISTORY_MS) {
             kept++;
         }
         if (kept > firstKept) {
@@ -177,7 +178,9 @@ final class Segments {
     }
 
     private boolean hasTooManyBuffers() {
-        return bufferBytes() > bufferBudgetBytes || open.number() - firstBuffered > MAX_BUFFERED || firstBuffered < firstLive;
+        return bufferBytes() > bufferBudgetBytes
+                || open.number() - firstBuffered > MAX_BUFFERED
+                || firstBuffered < firstLive;
     }
 
     private void deleteOrphans(IndexState state) {

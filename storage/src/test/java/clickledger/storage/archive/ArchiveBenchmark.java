@@ -1,14 +1,14 @@
 package clickledger.storage.archive;
 
-import java.util.function.LongConsumer;
-import clickledger.core.ids.ArchivedRows;
 import clickledger.core.archive.ArchivedSegment;
+import clickledger.core.ids.ArchivedRows;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.ShardId;
 import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 
 /** Prints the CPU and the bytes that a row costs in the archive, on one thread and without a disk. */
 final class ArchiveBenchmark {
@@ -42,7 +42,8 @@ final class ArchiveBenchmark {
 
     private static double lookupUs(SplittableRandom random, LongConsumer read) {
         long start = cpuNs();
-        random.longs(LOOKUPS, SampleSegment.FIRST_POSITION, SampleSegment.FIRST_POSITION + ROWS).forEach(read);
+        random.longs(LOOKUPS, SampleSegment.FIRST_POSITION, SampleSegment.FIRST_POSITION + ROWS)
+                .forEach(read);
         return (cpuNs() - start) / 1000.0 / LOOKUPS;
     }
 

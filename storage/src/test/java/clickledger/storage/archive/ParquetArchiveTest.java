@@ -1,8 +1,5 @@
 package clickledger.storage.archive;
 
-import clickledger.core.io.FileRef;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +9,7 @@ import clickledger.core.archive.ArchiveNames;
 import clickledger.core.archive.ArchivedSegment;
 import clickledger.core.ids.ArchivedRows.Row;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
@@ -25,6 +23,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +32,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetArchiveTest {
@@ -96,9 +96,7 @@ class ParquetArchiveTest {
 
     /** Replicas of different releases can repair each other's files from raw rows only while this holds. */
     @ParameterizedTest
-    @CsvSource({
-        "dfc960f36c864fc5, 9f9aa1cd41a6ed81"
-    })
+    @CsvSource({"dfc960f36c864fc5, 9f9aa1cd41a6ed81"})
     void aFileThatAnyReleaseListedIsMadeAgainAndRead(String attemptsHash, String verdictsHash) {
         SampleSegment rows = awkwardRows(1, 5000);
         ArchivedSegment listed = new ArchivedSegment(7, 0, 0, 0, listedAs(attemptsHash), listedAs(verdictsHash));
@@ -176,7 +174,9 @@ class ParquetArchiveTest {
 
     /** With nothing cached. */
     private List<Row> attemptsAt(ArchivedSegment segment, long[] positions) {
-        return Arrays.stream(positions).mapToObj(new ParquetArchive().open(store, segment)::attemptAt).toList();
+        return Arrays.stream(positions)
+                .mapToObj(new ParquetArchive().open(store, segment)::attemptAt)
+                .toList();
     }
 
     private SampleSegment scan(ArchivedSegment segment) {

@@ -1,6 +1,5 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.VerdictRow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import clickledger.core.clicks.ClickRules;
@@ -13,6 +12,7 @@ import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.ids.StoredAttempt;
+import clickledger.core.ids.VerdictRow;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptColumns;

@@ -1,10 +1,6 @@
 package clickledger.storage.ids;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import clickledger.core.archive.ArchivedSegment;
-import clickledger.core.replica.ShardId;
-import clickledger.storage.archive.ParquetArchive;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdCheckpoint;
@@ -14,6 +10,8 @@ import clickledger.core.io.FileRef;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
 import com.sun.management.OperatingSystemMXBean;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -21,8 +19,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -105,9 +104,7 @@ final class IdIndexBenchmark {
             roll();
         }
         IdCheckpoint checkpoint = writing.get();
-        System.out.printf(
-                "disk: locators %.2f B/click%n",
-                bytes(checkpoint, ".locator") / (double) IDS);
+        System.out.printf("disk: locators %.2f B/click%n", bytes(checkpoint, ".locator") / (double) IDS);
         index.close();
         long startNs = System.nanoTime();
         index = open(checkpoint.state());

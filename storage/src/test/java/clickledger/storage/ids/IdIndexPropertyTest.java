@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -109,8 +108,7 @@ class IdIndexPropertyTest {
             case 4 -> {
                 IdCheckpoint checkpoint = checked.checkpoint();
                 assertEquals(
-                        checkpoint.files().stream().map(FileRef::name).sorted().toList(),
-                        checked.names(".locator"));
+                        checkpoint.files().stream().map(FileRef::name).sorted().toList(), checked.names(".locator"));
             }
             case 5, 6 ->
                 checked.checkClicks(

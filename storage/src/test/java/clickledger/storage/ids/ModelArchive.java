@@ -1,18 +1,17 @@
 package clickledger.storage.ids;
 
-import java.util.Comparator;
-import clickledger.core.ids.VerdictRow;
-import clickledger.core.ids.KnownClick;
+import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.ClickFilter;
+import clickledger.core.ids.KnownClick;
+import clickledger.core.ids.RawSegment;
 import clickledger.core.ids.RowSearch.Found;
+import clickledger.core.ids.VerdictRow;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.model.Attempt;
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.RawSegment;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +39,8 @@ final class ModelArchive implements ArchivedRows {
             }
         });
         segments.put(segment.info().number(), content);
-        rows.sort(Comparator.comparingLong(row -> row instanceof Row attempt ? attempt.position() : ((VerdictRow) row).position()));
+        rows.sort(Comparator.comparingLong(
+                row -> row instanceof Row attempt ? attempt.position() : ((VerdictRow) row).position()));
         return rows;
     }
 
