@@ -16,6 +16,7 @@ import clickledger.cli.fraud.VoidCommand;
 import clickledger.cli.load.BenchCommand;
 import clickledger.cli.load.DemoCommand;
 import clickledger.cli.load.LoadCommand;
+import clickledger.cli.load.PrimeCommand;
 import clickledger.cli.local.LocalCommand;
 import clickledger.cli.members.NodesCommand;
 import clickledger.cli.node.InitCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.ScopeType;
             GapCommand.class,
             LoadCommand.class,
             BenchCommand.class,
+            PrimeCommand.class,
             NodeCommand.class,
             NodesCommand.class,
         })

@@ -107,6 +107,30 @@ class ReleaseTest {
         assertThat(ended.text()).hasLineCount(1).contains("unknown setting memory.heep");
     }
 
+    @Test
+    void aPrimedInstallationStartsNodesFromItsCacheUntilAJarChanges() throws Exception {
+        String options = "./clickledger node --config cluster/node-1 --print-jvm-options";
+        succeed("./clickledger init --out cluster --set data.dir=data --set memory.heap=512m --node 127.0.0.1:" + port);
+        assertThat(succeed(options)).doesNotContain("AOTCache");
+
+        succeed("./clickledger prime --duration 1s --tmp scratch --port " + port);
+        assertThat(home.resolve("scratch")).isEmptyDirectory();
+        assertThat(succeed(options))
+                .contains("-XX:AOTCache=" + home.toRealPath().resolve("lib"));
+        succeed("sed -i s/0.0.0.0/127.0.0.1/ cluster/node-1/node.properties");
+        // In this mode the JVM fails if it cannot use the cache.
+        nodes.put(
+                1,
+                shell("CLICKLEDGER_JAVA_OPTIONS=-XX:AOTMode=on exec ./clickledger node --config cluster/node-1")
+                        .redirectOutput(home.resolve("node-1.log").toFile())
+                        .start());
+        awaitHealthy();
+        assertThat(sendClick(1)).contains("\"accepted\":1");
+
+        succeed("touch lib/clickledger-core-*.jar");
+        assertThat(succeed(options)).doesNotContain("AOTCache");
+    }
+
     private void start(int id, String configDir) throws Exception {
         succeed("sed -i s/0.0.0.0/127.0.0.1/ " + configDir + "/node.properties");
         nodes.put(

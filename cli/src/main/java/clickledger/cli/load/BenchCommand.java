@@ -5,6 +5,7 @@ import clickledger.cli.api.Output;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.node.CreationOptions;
+import clickledger.cli.node.WarmStart;
 import clickledger.cluster.config.SettingText;
 import clickledger.loadgen.run.LoadReport;
 import java.io.IOException;
@@ -46,6 +47,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     String generatorCores;
 
+    @Option(names = "--tls", description = "Use TLS for clients and between nodes, as on separate machines.")
+    boolean tls;
+
     @Option(names = "--jvm", paramLabel = "OPTION", description = "A further JVM option for the nodes.")
     List<String> jvmOptions = new ArrayList<>();
 
@@ -80,9 +84,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (existing.given()) {
-            if (fault.kind != null || cores != null || !creation.settings.isEmpty()) {
+            if (fault.kind != null || cores != null || tls || !creation.settings.isEmpty()) {
                 throw new IllegalArgumentException(
-                        "--fault, --cores and --set need a cluster that bench starts itself");
+                        "--fault, --cores, --tls and --set need a cluster that bench starts itself");
             }
             measure(existing, Servers.of(pids, dataDirs), () -> CompletableFuture.completedFuture(null));
             return 0;
@@ -91,9 +95,11 @@ public final class BenchCommand implements Callable<Integer> {
         if (fault.kind != null && generatorCores != null && cores == null) {
             throw new IllegalArgumentException("give --cores too, or a restarted node inherits --generator-cores");
         }
-        Launch launch = new Launch(List.of(), jvmOptions, Launch.PLAIN.mainClass());
-        try (ScratchCluster scratch = new ScratchCluster(
-                place, nodes, manualClock(), creation.settings, cores == null ? launch : launch.onCores(cores))) {
+        if (WarmStart.ofThisInstallation().filter(WarmStart::exists).isEmpty()) {
+            output.progress("the nodes start cold; run clickledger prime first, as you would in production");
+        }
+        LocalCluster.Shape shape = new LocalCluster.Shape(nodes, manualClock(), creation.settings, tls);
+        try (ScratchCluster scratch = new ScratchCluster(place.place, place.keep, shape, launch())) {
             LocalCluster cluster = scratch.start();
             output.progress("started %d nodes in %s", nodes, cluster.directory());
             if (place.keep) {
@@ -107,6 +113,12 @@ public final class BenchCommand implements Callable<Integer> {
             scratch.succeeded();
         }
         return 0;
+    }
+
+    /** The nodes take their heaps at once, as on machines of their own. */
+    private Launch launch() {
+        Launch launch = Launch.PLAIN.with(List.of("-XX:+AlwaysPreTouch")).with(jvmOptions);
+        return cores == null ? launch : launch.onCores(cores);
     }
 
     private @Nullable Instant manualClock() {
@@ -165,8 +177,7 @@ public final class BenchCommand implements Callable<Integer> {
                     result.stoppedForDisk() ? "; the load ended early at --max-disk" : "");
         }
         if (result.recoverySeconds() != null) {
-            output.line(
-                    "recovery       node %d was ready %.1f s after its return", fault.nodeId, result.recoverySeconds());
+            output.line("recovery       %s %.1f s after its return", fault.recovered(), result.recoverySeconds());
         }
     }
 }

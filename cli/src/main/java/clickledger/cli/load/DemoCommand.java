@@ -53,7 +53,8 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Instant midnight = DAY.atStartOfDay(ZoneOffset.UTC).toInstant();
-        try (ScratchCluster scratch = new ScratchCluster(place, NODES, midnight, Map.of(), launch())) {
+        LocalCluster.Shape shape = new LocalCluster.Shape(NODES, midnight, Map.of(), false);
+        try (ScratchCluster scratch = new ScratchCluster(place.place, place.keep, shape, launch())) {
             output.progress("starting %d nodes", NODES);
             LocalCluster cluster = scratch.start();
             ClusterOptions address = ClusterOptions.of(cluster.directory());
@@ -88,7 +89,7 @@ public final class DemoCommand implements Callable<Integer> {
     private static Launch launch() {
         return Runtime.getRuntime().availableProcessors() > FEW_CORES
                 ? Launch.PLAIN
-                : new Launch(List.of(), List.of("-XX:TieredStopAtLevel=1"), Launch.PLAIN.mainClass());
+                : Launch.PLAIN.with(List.of("-XX:TieredStopAtLevel=1"));
     }
 
     private void print(Result result) {

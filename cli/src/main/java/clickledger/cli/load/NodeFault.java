@@ -1,10 +1,15 @@
 package clickledger.cli.load;
 
+import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
 import clickledger.cli.api.Output;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cli.local.Polling;
+import clickledger.cli.status.Look;
+import clickledger.client.ClickLedgerClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** One node's failure and return during a benchmark. */
+/** What happens to the nodes during a benchmark: one fails and returns, or all are restarted in turn. */
 final class NodeFault {
     private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(10);
 
@@ -21,10 +26,15 @@ final class NodeFault {
         KILL,
         PAUSE,
         /** Killed, and restarted with an empty disk. */
-        WIPE
+        WIPE,
+        /** Each node in turn gets SIGTERM and is started again, the next as soon as the cluster is healthy. */
+        ROLL
     }
 
-    @Option(names = "--fault", paramLabel = "KIND", description = "kill, pause or wipe one node, and bring it back.")
+    @Option(
+            names = "--fault",
+            paramLabel = "KIND",
+            description = "kill, pause or wipe one node, and bring it back; or roll: restart every node in turn.")
     @Nullable
     Kind kind;
 
@@ -51,6 +61,9 @@ final class NodeFault {
         if (chosen == null) {
             return CompletableFuture.completedFuture(null);
         }
+        if (chosen == Kind.ROLL) {
+            return CompletableFuture.supplyAsync(() -> roll(scratch, cluster, output), after(at));
+        }
         LocalNode node = cluster.node(nodeId);
         return CompletableFuture.runAsync(
                         () -> {
@@ -66,8 +79,36 @@ final class NodeFault {
                         after(length));
     }
 
+    /** Whose recovery {@link #schedule} times. */
+    String recovered() {
+        return kind == Kind.ROLL ? "the slowest node had caught up" : "node " + nodeId + " was ready";
+    }
+
+    private static double roll(ScratchCluster scratch, LocalCluster cluster, Output output) {
+        double slowestSeconds = 0;
+        try (ClickLedgerClient client =
+                ClusterOptions.of(cluster.directory()).client().open()) {
+            for (LocalNode node : cluster.nodes()) {
+                output.progress("restarting node %d", node.id());
+                fail(Kind.ROLL, node);
+                long startNs = System.nanoTime();
+                recover(Kind.ROLL, node, scratch);
+                if (!Polling.until(RECOVERY_LIMIT, () -> Look.at(client).problem() == null)) {
+                    throw new IllegalStateException(
+                            "after a restart the cluster is " + Look.at(client).problem());
+                }
+                slowestSeconds = Math.max(slowestSeconds, (System.nanoTime() - startNs) / 1e9);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        output.progress("every node has been restarted");
+        return slowestSeconds;
+    }
+
     private static void fail(Kind kind, LocalNode node) {
         switch (kind) {
+            case ROLL -> node.stop();
             case PAUSE -> Processes.signal(node.process().orElseThrow(), "STOP");
             case KILL -> node.kill();
             case WIPE -> {

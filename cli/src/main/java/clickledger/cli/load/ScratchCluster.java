@@ -6,11 +6,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A local cluster that lives as long as one command, Ctrl-C included, unless it is to be kept. */
@@ -24,29 +23,38 @@ final class ScratchCluster implements AutoCloseable {
     private boolean succeeded;
 
     /** Where the cluster lives. */
-    static final class Options {
+    static final class Place {
         @Option(names = "--port", paramLabel = "PORT", description = "The first port (the first free from 7400).")
         @Nullable
         Integer port;
 
         @Option(names = "--tmp", paramLabel = "DIR", description = "Where to create the cluster's folder ($TMPDIR).")
         Path parent = Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
+    }
+
+    /** Where it lives, and for how long. */
+    static final class Options {
+        @Mixin
+        Place place = new Place();
 
         @Option(names = "--keep", description = "Leave the cluster running, and print its address and a token.")
         boolean keep;
     }
 
-    ScratchCluster(
-            Options options, int nodes, @Nullable Instant manualClock, Map<String, String> settings, Launch launch)
-            throws IOException {
-        int port = options.port == null ? LocalCluster.freePort(FIRST_PORT, nodes) : options.port;
-        Path directory = Files.createTempDirectory(Files.createDirectories(options.parent), "clickledger-");
-        this.cluster = LocalCluster.create(directory, nodes, port, manualClock, settings);
+    ScratchCluster(Place place, boolean keep, LocalCluster.Shape shape, Launch launch) throws IOException {
+        int port = place.port == null ? LocalCluster.freePort(FIRST_PORT, shape.nodes()) : place.port;
+        Path directory = Files.createTempDirectory(Files.createDirectories(place.parent), "clickledger-");
+        this.cluster = LocalCluster.create(directory, port, shape);
         this.launch = launch;
-        this.keep = options.keep;
+        this.keep = keep;
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
+    LocalCluster cluster() {
+        return cluster;
+    }
+
+    /** Starts the nodes that are down, and waits until all serve. */
     LocalCluster start() throws IOException {
         cluster.start(launch);
         cluster.awaitReady();

@@ -2,6 +2,7 @@ package clickledger.cli.local;
 
 import clickledger.cli.Main;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How to start a local node's process.
@@ -11,6 +12,13 @@ import java.util.List;
  */
 public record Launch(List<String> prefix, List<String> jvmOptions, String mainClass) {
     public static final Launch PLAIN = new Launch(List.of(), List.of(), Main.class.getName());
+
+    public Launch with(List<String> moreJvmOptions) {
+        return new Launch(
+                prefix,
+                Stream.concat(jvmOptions.stream(), moreJvmOptions.stream()).toList(),
+                mainClass);
+    }
 
     /** On the given cores, written as for {@code taskset}. */
     public Launch onCores(String cores) {

@@ -1,5 +1,6 @@
 package clickledger.cli.local;
 
+import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.Founding;
 import clickledger.cli.node.NodeAddress;
 import clickledger.cluster.config.ConfigException;
@@ -8,9 +9,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.HttpURLConnection;
 import java.net.InetAddress;
-import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -31,9 +30,15 @@ public final class LocalCluster {
     private static final String HOST = "127.0.0.1";
     private static final String NODE_PREFIX = "node-";
     private static final Duration START_LIMIT = Duration.ofMinutes(3);
-    private static final int PROBE_TIMEOUT_MS = 2000;
 
     private final Path directory;
+
+    /**
+     * What a new cluster is to be.
+     *
+     * @param tls as on separate machines, to rehearse or measure that
+     */
+    public record Shape(int nodes, @Nullable Instant manualClock, Map<String, String> settings, boolean tls) {}
 
     private LocalCluster(Path directory) throws IOException {
         this.directory = directory.toRealPath();
@@ -54,7 +59,11 @@ public final class LocalCluster {
     public static LocalCluster create(
             Path directory, int nodes, int port, @Nullable Instant manualClock, Map<String, String> settings)
             throws IOException {
-        return create(directory, nodes, port, manualClock, settings, id -> peerPort(port, id));
+        return create(directory, port, new Shape(nodes, manualClock, settings, false));
+    }
+
+    public static LocalCluster create(Path directory, int port, Shape shape) throws IOException {
+        return create(directory, port, shape, id -> peerPort(port, id));
     }
 
     /** The same, with the port that a node's peers dial given apart, so that a proxy can stand in between. */
@@ -66,6 +75,12 @@ public final class LocalCluster {
             Map<String, String> settings,
             IntUnaryOperator dialledPort)
             throws IOException {
+        return create(directory, port, new Shape(nodes, manualClock, settings, false), dialledPort);
+    }
+
+    private static LocalCluster create(Path directory, int port, Shape shape, IntUnaryOperator dialledPort)
+            throws IOException {
+        int nodes = shape.nodes;
         if (exists(directory)) {
             throw new ConfigException(directory + " holds a cluster already");
         }
@@ -73,7 +88,7 @@ public final class LocalCluster {
             throw new ConfigException("cannot place " + nodes + " nodes from port " + port);
         }
         for (Setting<?> own : List.of(Setting.DATA_DIR, Setting.HTTP_LISTEN, Setting.PEER_LISTEN)) {
-            if (settings.containsKey(own.name())) {
+            if (shape.settings.containsKey(own.name())) {
                 throw new ConfigException("setting " + own.name() + " is chosen by a local cluster for each node");
             }
         }
@@ -83,9 +98,9 @@ public final class LocalCluster {
             throw new ConfigException("port " + taken.getAsInt() + " is in use; choose another range with --port");
         }
         List<Member> members = IntStream.rangeClosed(1, nodes)
-                .mapToObj(id -> member(id, port, dialledPort.applyAsInt(id)))
+                .mapToObj(id -> member(id, port, dialledPort.applyAsInt(id), shape.tls))
                 .toList();
-        Founding founding = Founding.of(members, settings, manualClock, true);
+        Founding founding = Founding.of(members, shape.settings, shape.manualClock, !shape.tls);
         for (Member member : members) {
             LocalNode node = new LocalNode(member.id(), directory.resolve(NODE_PREFIX + member.id()));
             NodeConfig.create(
@@ -95,7 +110,14 @@ public final class LocalCluster {
                     defaults(port, member.id(), nodes),
                     founding.nodeSettings());
         }
-        founding.writeAdminToken(directory);
+        if (shape.tls) {
+            AdminFolder admin = AdminFolder.create(directory, founding);
+            for (LocalNode node : new LocalCluster(directory).nodes()) {
+                admin.certify(node.configDir(), HOST);
+            }
+        } else {
+            founding.writeAdminToken(directory);
+        }
         return new LocalCluster(directory);
     }
 
@@ -173,7 +195,7 @@ public final class LocalCluster {
     /** The addresses of a node in that place. */
     public Member memberInSlot(int slot) {
         int port = firstPort();
-        return member(slot, port, peerPort(port, slot));
+        return member(slot, port, peerPort(port, slot), false);
     }
 
     /** Writes the configuration of a node that the cluster has just added, like that of the first. */
@@ -227,24 +249,16 @@ public final class LocalCluster {
     }
 
     public static boolean isReady(LocalNode node) {
-        try {
-            HttpURLConnection probe = (HttpURLConnection)
-                    URI.create(node.url() + "/health/ready").toURL().openConnection(Proxy.NO_PROXY);
-            probe.setConnectTimeout(PROBE_TIMEOUT_MS);
-            probe.setReadTimeout(PROBE_TIMEOUT_MS);
-            try {
-                return probe.getResponseCode() == HttpURLConnection.HTTP_OK;
-            } finally {
-                probe.disconnect();
-            }
-        } catch (IOException _) {
-            return false;
-        }
+        return Probe.isReady(node);
     }
 
-    private static Member member(int id, int port, int dialledPort) {
+    static String scheme(boolean tls) {
+        return tls ? "https://" : "http://";
+    }
+
+    private static Member member(int id, int port, int dialledPort, boolean tls) {
         return new Member(
-                id, HOST + ":" + dialledPort, "http://" + HOST + ":" + httpPort(port, id), Member.ownZone(id));
+                id, HOST + ":" + dialledPort, scheme(tls) + HOST + ":" + httpPort(port, id), Member.ownZone(id));
     }
 
     int firstPort() {

@@ -40,8 +40,9 @@ public record LocalNode(int id, Path directory) {
     }
 
     public String url() {
-        InetSocketAddress address = config().settings().get(Setting.HTTP_LISTEN);
-        return "http://" + address.getHostString() + ":" + address.getPort();
+        NodeConfig config = config();
+        InetSocketAddress address = config.settings().get(Setting.HTTP_LISTEN);
+        return LocalCluster.scheme(!config.definition().local()) + address.getHostString() + ":" + address.getPort();
     }
 
     /** The node's process, if it runs. Its arguments are checked, because process ids are reused. */
@@ -61,17 +62,13 @@ public record LocalNode(int id, Path directory) {
         if (process().isPresent()) {
             return;
         }
-        List<String> command = new ArrayList<>(launch.prefix());
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(NodeJvm.options(config()));
-        command.addAll(launch.jvmOptions());
-        command.addAll(
+        List<String> arguments = new ArrayList<>(NodeJvm.options(config()));
+        arguments.addAll(launch.jvmOptions());
+        arguments.addAll(
                 List.of(launch.mainClass(), "node", "--config", configDir().toString()));
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile().toFile()));
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        Process process = builder.start();
+        Process process = NodeJvm.process(launch.prefix(), arguments)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile().toFile()))
+                .start();
         process.getOutputStream().close();
         Files.writeString(pidFile(), process.pid() + "\n");
         Polling.until(GRACEFUL_STOP, () -> !process.isAlive() || process().isPresent());

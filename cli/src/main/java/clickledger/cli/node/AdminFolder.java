@@ -45,6 +45,11 @@ public record AdminFolder(Path directory) {
     public void writeNode(int id, NodeAddress address, Path configDir, Map<String, String> settings)
             throws IOException {
         NodeConfig.create(configDir, ClusterDefinition.read(directory), id, address.defaults(), settings);
-        CertificateAuthority.read(directory).issue(configDir, address.host());
+        certify(configDir, address.host());
+    }
+
+    /** Gives a node a new key, and a certificate for the host. */
+    public void certify(Path configDir, String host) throws IOException {
+        CertificateAuthority.read(directory).issue(configDir, host);
     }
 }

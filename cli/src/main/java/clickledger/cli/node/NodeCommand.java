@@ -15,14 +15,16 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "DIR", description = "The node's folder from init.")
     Path configDir;
 
-    @Option(names = "--print-jvm-options", description = "Check the settings, print the node's JVM options and exit.")
+    @Option(
+            names = "--print-jvm-options",
+            description = "Check the settings, print the node's JVM options, one a line, and exit.")
     boolean printJvmOptions;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         NodeConfig config = NodeConfig.read(configDir);
         if (printJvmOptions) {
-            System.out.println(String.join(" ", NodeJvm.options(config)));
+            System.out.println(String.join("\n", NodeJvm.options(config)));
         } else {
             run(config, Node.Environment.REAL);
         }

@@ -1,13 +1,23 @@
 package clickledger.cli.node;
 
 import clickledger.cluster.config.NodeConfig;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
-/** The JVM options of a node's process. */
+/** The JVM of a node's process. */
 public final class NodeJvm {
     private NodeJvm() {}
 
     public static List<String> options(NodeConfig config) {
+        List<String> options = new ArrayList<>(tuning(config));
+        WarmStart.ofThisInstallation()
+                .filter(WarmStart::exists)
+                .ifPresent(cache -> options.add("-XX:AOTCache=" + cache.file()));
+        return options;
+    }
+
+    private static List<String> tuning(NodeConfig config) {
         long heapMb = config.heapBytes() >> 20;
         return List.of(
                 "-Xmx" + heapMb + "m",
@@ -16,6 +26,8 @@ public final class NodeJvm {
                 config.definition().local() ? "-XX:-AlwaysPreTouch" : "-XX:+AlwaysPreTouch",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",
+                // Below this, loading the node's classes alone causes collections.
+                "-XX:MetaspaceSize=256m",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+UseTransparentHugePages",
                 // A node is safe to crash, but not to go on with a thread missing.
@@ -24,5 +36,15 @@ public final class NodeJvm {
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow");
+    }
+
+    /** Another process of this JVM with this class path, whose two outputs are one. */
+    public static ProcessBuilder process(List<String> prefix, List<String> arguments) {
+        List<String> command = new ArrayList<>(prefix);
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder;
     }
 }

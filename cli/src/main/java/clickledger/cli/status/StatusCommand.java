@@ -3,11 +3,9 @@ package clickledger.cli.status;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
 import clickledger.cli.api.Output;
-import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,16 +44,13 @@ public final class StatusCommand implements Callable<Integer> {
 
     private @Nullable JsonNode reported;
 
-    /** One look at the cluster: its health, if a node answered, and the first thing that is wrong. */
-    private record Look(@Nullable JsonNode health, @Nullable String problem) {}
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         try (ClickLedgerClient client =
                 cluster.client().readTimeout(READ_TIMEOUT).open()) {
             for (String awaited = ""; ; Thread.sleep(watch ? WATCH_INTERVAL : WAIT_INTERVAL)) {
-                Look look = look(client);
+                Look look = Look.at(client);
                 boolean last =
                         wait == null ? !watch : look.problem() == null || System.nanoTime() - startNs >= wait.toNanos();
                 if (look.health() != null && (watch || last)) {
@@ -70,25 +65,6 @@ public final class StatusCommand implements Callable<Integer> {
                     output.progress("waiting: %s", awaited);
                 }
             }
-        }
-    }
-
-    private static Look look(ClickLedgerClient client) {
-        try {
-            JsonNode health = client.get("/v1/health");
-            Optional<String> problem = health.get("checks")
-                    .valueStream()
-                    .filter(check -> !check.get("ok").booleanValue())
-                    .map(check -> "not " + check.get("name").stringValue() + ": "
-                            + check.at("/problems/0").stringValue())
-                    .findFirst();
-            return new Look(health, problem.orElse(null));
-        } catch (ApiException e) {
-            // Waiting cures no wrong token.
-            if (e.status() / 100 == 4) {
-                throw e;
-            }
-            return new Look(null, "no node answers: " + e.getMessage());
         }
     }
 

@@ -1,0 +1,29 @@
+package clickledger.commands;
+
+import static clickledger.support.Command.clickledger;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.support.Command;
+import clickledger.support.Ports;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchTest {
+    @Test
+    void aRollingRestartOverTlsLosesNothing(@TempDir Path directory) throws IOException {
+        Command bench = clickledger(
+                        "bench --json --tls --fault roll --fault-at 1s --warm-up 1s --duration 40s --scale 0.0002"
+                                + " --rate 1000 --reads 0 --set memory.heap=512m --port",
+                        Ports.free(),
+                        "--tmp",
+                        directory)
+                .succeeded();
+
+        assertThat(bench.err()).containsSubsequence("restarting node 1", "restarting node 2", "restarting node 3");
+        assertThat(bench.lastLineAsJson().get("exact").asBoolean()).isTrue();
+        assertThat(bench.lastLineAsJson().get("recovery_seconds").asDouble()).isPositive();
+        assertThat(directory).isEmptyDirectory();
+    }
+}
