@@ -32,9 +32,9 @@ final class Proposer {
 
     private boolean stopped;
     private boolean inFlight;
-    private boolean lingering;
     private boolean tickDue;
     private long queuedBytes;
+    private long timerMs = Long.MIN_VALUE;
 
     Proposer(ReplicaContext context, Outbox outbox, Consumer<Pending.Verdicts> lookAgain) {
         this.context = context;
@@ -48,7 +48,7 @@ final class Proposer {
     void add(Pending pending) {
         queue.add(pending);
         queuedBytes += pending.bytes();
-        linger.arrived(loop.elapsedMs());
+        linger.arrived(loop.elapsedMs(), queuedBytes);
         if (stopped) {
             stop();
         } else {
@@ -71,16 +71,16 @@ final class Proposer {
     }
 
     private void pump() {
-        if (stopped || inFlight || lingering || (queue.isEmpty() && !tickDue)) {
+        if (stopped || inFlight || (queue.isEmpty() && !tickDue)) {
             return;
         }
-        long waitMs = linger.dueMs(queuedBytes) - loop.elapsedMs();
-        if (waitMs > 0) {
-            lingering = true;
-            loop.schedule(waitMs, () -> {
-                lingering = false;
-                pump();
-            });
+        long nowMs = loop.elapsedMs();
+        long dueMs = linger.dueMs();
+        if (dueMs > nowMs) {
+            if (timerMs <= nowMs || timerMs > dueMs) {
+                timerMs = dueMs;
+                loop.schedule(dueMs - nowMs, this::pump);
+            }
             return;
         }
         OptionalLong clockMs =
@@ -112,7 +112,7 @@ final class Proposer {
         byte[] entry = join(taken, clockMs).bytes();
         inFlight = true;
         tickDue = false;
-        linger.proposed(loop.elapsedMs());
+        linger.proposed(loop.elapsedMs(), queuedBytes);
         loop.orStop(context.propose(entry).handle((outcome, failure) -> {
             inFlight = false;
             if (failure == null) {

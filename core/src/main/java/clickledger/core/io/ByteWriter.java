@@ -24,6 +24,13 @@ public final class ByteWriter {
         size += length;
     }
 
+    /** Adds bytes for the caller to fill in {@link #array}, and tells where they start. */
+    public int extend(int length) {
+        reserve(length);
+        size += length;
+        return size - length;
+    }
+
     /** Seven bits a byte, lowest first. A negative value takes ten bytes; see {@link #writeSigned}. */
     public void writeUnsigned(long value) {
         reserve(MAX_VARLONG_BYTES);

@@ -3,7 +3,9 @@ package clickledger.core.model;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.io.ByteWriter;
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * The packed form of a click id. A lower-case UUID is a zero and its 16 bytes; any other id is its length and its
@@ -16,43 +18,54 @@ public final class ClickIds {
     private static final int UUID_BYTES = 16;
     private static final int[] UUID_PAIRS = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
     private static final byte[] DIGITS = "0123456789abcdef".getBytes(US_ASCII);
-    private static final byte[] DIGIT_VALUES = new byte[256];
-
-    static {
-        Arrays.fill(DIGIT_VALUES, (byte) -1);
-        for (byte value = 0; value < DIGITS.length; value++) {
-            DIGIT_VALUES[DIGITS[value]] = value;
-        }
-    }
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
     private ClickIds() {}
 
     /** Appends the packed form of a well-formed id. */
     public static void pack(byte[] text, int offset, int length, ByteWriter into) {
-        int start = into.size();
-        into.writeByte(length);
-        into.write(text, offset, length);
-        if (length != UUID_LENGTH
-                || text[offset + 8] != '-'
-                || text[offset + 13] != '-'
-                || text[offset + 18] != '-'
-                || text[offset + 23] != '-') {
-            return;
+        if (length != UUID_LENGTH || !packUuid(text, offset, into)) {
+            into.writeByte(length);
+            into.write(text, offset, length);
         }
+    }
+
+    private static boolean packUuid(byte[] text, int at, ByteWriter into) {
+        if (text[at + 8] != '-' || text[at + 13] != '-' || text[at + 18] != '-' || text[at + 23] != '-') {
+            return false;
+        }
+        long first = hexValue((long) LONGS.get(text, at));
+        long second = hexValue(twoGroups(text, at + 9));
+        long third = hexValue(twoGroups(text, at + 19));
+        long fourth = hexValue((long) LONGS.get(text, at + 28));
+        if ((first | second | third | fourth) < 0) {
+            return false;
+        }
+        int start = into.extend(1 + UUID_BYTES);
         byte[] packed = into.array();
-        int all = 0;
-        for (int i = 0; i < UUID_BYTES; i++) {
-            int at = offset + UUID_PAIRS[i];
-            int value = DIGIT_VALUES[text[at] & 0xFF] << 4 | DIGIT_VALUES[text[at + 1] & 0xFF];
-            packed[start + 1 + i] = (byte) value;
-            all |= value;
+        packed[start] = 0;
+        LONGS.set(packed, start + 1, first << 32 | second);
+        LONGS.set(packed, start + 1 + Long.BYTES, third << 32 | fourth);
+        return true;
+    }
+
+    /** The four characters on each side of a hyphen. */
+    private static long twoGroups(byte[] text, int at) {
+        return (long) (int) INTS.get(text, at) << 32 | Integer.toUnsignedLong((int) INTS.get(text, at + 5));
+    }
+
+    /** The value of eight lower-case hexadecimal digits, or -1: they must be what their values are written as. */
+    private static long hexValue(long characters) {
+        long digits = ((characters & 0xF * EACH_BYTE) + 9 * (characters >>> 6 & EACH_BYTE)) & 0xF * EACH_BYTE;
+        long letters = (digits + 6 * EACH_BYTE) >>> 4 & EACH_BYTE;
+        if (digits + '0' * EACH_BYTE + ('a' - '0' - 10) * letters != characters) {
+            return -1;
         }
-        if (all < 0) {
-            System.arraycopy(text, offset, packed, start + 1, UUID_BYTES);
-        } else {
-            packed[start] = 0;
-            into.truncate(start + 1 + UUID_BYTES);
-        }
+        long bytes = (digits | digits >>> 4) & 0x00FF_00FF_00FF_00FFL;
+        long shorts = (bytes | bytes >>> 8) & 0x0000_FFFF_0000_FFFFL;
+        return (shorts | shorts >>> 16) & 0xFFFF_FFFFL;
     }
 
     public static byte[] pack(String clickId) {

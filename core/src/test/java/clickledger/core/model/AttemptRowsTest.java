@@ -26,6 +26,18 @@ class AttemptRowsTest {
     }
 
     @Test
+    void onlyALowerCaseUuidIsPackedShort() {
+        for (int position = 0; position < UUID.length(); position++) {
+            for (char character = ' '; character <= '~'; character++) {
+                String id = UUID.substring(0, position) + character + UUID.substring(position + 1);
+                byte[] packed = ClickIds.pack(id);
+                assertThat(packed).as(id).hasSize(id.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}") ? 17 : 37);
+                assertThat(ClickIds.unpack(packed, 0)).isEqualTo(id);
+            }
+        }
+    }
+
+    @Test
     void theStoredFormNeverChanges() {
         byte[] row = AttemptRows.pack(List.of(new Attempt(UUID, 17, 4211, 1_800_000_000_000L, 250_000, "p")));
         assertThat(HexFormat.of().formatHex(row))

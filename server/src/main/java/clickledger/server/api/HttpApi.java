@@ -37,7 +37,8 @@ public final class HttpApi implements AutoCloseable {
         tokens = new TokenCache(node.shards(), adminTokenSha256);
         routes = routeTable(node, tokens, moreRoutes);
         HttpMetrics metrics = new HttpMetrics(node.metrics());
-        server = new HttpServer(address, tls, limits, new HttpServer.Service(routes, tokens, metrics));
+        long beatMs = Gateway.beatMs(node.spec());
+        server = new HttpServer(address, tls, limits, new HttpServer.Service(routes, tokens, metrics, beatMs));
         metrics.watch(server);
         tokens.poll();
     }

@@ -2,7 +2,6 @@ package clickledger.server.http;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +15,9 @@ public final class Call {
 
     private final Exchange exchange;
     private final byte[] body;
-    private final ScheduledExecutorService loop;
+    private final NetworkLoop loop;
 
-    Call(Exchange exchange, byte[] body, ScheduledExecutorService loop) {
+    Call(Exchange exchange, byte[] body, NetworkLoop loop) {
         this.exchange = exchange;
         this.body = body;
         this.loop = loop;
@@ -38,7 +37,7 @@ public final class Call {
     }
 
     /** The connection's network thread. Short work that continues there costs no hand-off. */
-    public ScheduledExecutorService loop() {
+    public NetworkLoop loop() {
         return loop;
     }
 

@@ -212,7 +212,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (next.stage == Stage.RECEIVED) {
             next.stage = Stage.RUNNING;
             dispatcher
-                    .run(next, channel.eventLoop())
+                    .run(next, (NetworkLoop) channel.eventLoop())
                     .thenAcceptAsync(reply -> answered(next, reply), channel.eventLoop());
         }
         return true;

@@ -1,7 +1,6 @@
 package clickledger.server.http;
 
 import clickledger.core.replica.Refusal;
-import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -63,7 +62,7 @@ final class Dispatcher {
     }
 
     /** Runs the handler. The future never fails, and may complete on any thread. */
-    CompletableFuture<Reply> run(Exchange exchange, EventLoop loop) {
+    CompletableFuture<Reply> run(Exchange exchange, NetworkLoop loop) {
         Body body = Objects.requireNonNull(exchange.body);
         exchange.body = null;
         CompletableFuture<Reply> reply;
@@ -147,12 +146,12 @@ final class Dispatcher {
         }
     }
 
-    private static CompletableFuture<Reply> handle(Exchange exchange, byte[] body, EventLoop loop) {
+    private static CompletableFuture<Reply> handle(Exchange exchange, byte[] body, NetworkLoop loop) {
         Call call = new Call(exchange, body, loop);
         return Objects.requireNonNull(exchange.route).handler().handle(call);
     }
 
-    private static CompletableFuture<Reply> handleLarge(Exchange exchange, Body body, EventLoop loop) {
+    private static CompletableFuture<Reply> handleLarge(Exchange exchange, Body body, NetworkLoop loop) {
         return handle(exchange, Objects.requireNonNull(body.unpack(Integer.MAX_VALUE)), loop);
     }
 

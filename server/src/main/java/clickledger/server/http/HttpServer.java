@@ -7,16 +7,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -30,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves a route table over HTTP/1.1. */
 public final class HttpServer implements AutoCloseable {
     /** Few, since a busy thread is woken less often for the same work. */
-    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
     private static final int BACKLOG = 16_384;
     private static final int MAX_LINE_BYTES = 4 << 10;
@@ -42,8 +39,7 @@ public final class HttpServer implements AutoCloseable {
     private final HttpLimits limits;
     private final @Nullable SslContext tls;
     private final ExecutorService largeBodies = largeBodyPool();
-    private final EventLoopGroup loops =
-            new MultiThreadIoEventLoopGroup(THREADS, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+    private final EventLoopGroup loops;
     private final Dispatcher dispatcher;
     private final ChannelGroup connections;
     private final Channel listener;
@@ -53,13 +49,18 @@ public final class HttpServer implements AutoCloseable {
         void answered(@Nullable Route route, int status, long elapsedNs);
     }
 
-    /** What a server serves. */
-    public record Service(List<Route> routes, Authenticator authenticator, Observer observer) {}
+    /**
+     * What a server serves.
+     *
+     * @param beatMs how long a {@link NetworkLoop}'s round is under load
+     */
+    public record Service(List<Route> routes, Authenticator authenticator, Observer observer, long beatMs) {}
 
     /** Listens once this returns. */
     public HttpServer(InetSocketAddress address, @Nullable SslContext tls, HttpLimits limits, Service service) {
         this.limits = limits;
         this.tls = tls;
+        loops = NetworkLoop.group(THREADS, service.beatMs());
         dispatcher = new Dispatcher(service, limits, largeBodies);
         connections = new DefaultChannelGroup(loops.next(), true);
         ChannelFuture bound = new ServerBootstrap()

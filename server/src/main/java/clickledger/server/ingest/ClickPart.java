@@ -10,9 +10,12 @@ import java.util.List;
 
 /** Attempts as packed rows. */
 final class ClickPart extends Part {
+    private static final int USUAL_ROW_BYTES = 32;
+
     private final ByteWriter rows;
 
     ClickPart(int expectedBytes) {
+        super(expectedBytes / USUAL_ROW_BYTES);
         rows = new ByteWriter(expectedBytes);
     }
 

@@ -15,6 +15,7 @@ final class FieldReader {
     static final int MAX_UTF8_BYTES_PER_CHARACTER = 4;
 
     private static final long MAX_COST_MICROS = 1_000_000_000_000L;
+    private static final int DIGITS_THAT_ALWAYS_FIT = 18;
 
     private final MutableDateTimeBuffer time = new MutableDateTimeBuffer();
 
@@ -26,17 +27,14 @@ final class FieldReader {
         if (length == 0 || length > ClickIds.MAX_LENGTH) {
             throw Problem.invalid(name + " has " + length + " characters; it must have 1 to " + ClickIds.MAX_LENGTH);
         }
+        int outside = 0;
         for (int i = 0; i < length; i++) {
             char c = text[offset + i];
-            if (c < ' ' || c > '~') {
-                throw Problem.invalid(String.format(
-                        Locale.ROOT,
-                        "%s has U+%04X at position %d; only printable ASCII is allowed",
-                        name,
-                        (int) c,
-                        i));
-            }
+            outside |= (c - ' ') | ('~' - c);
             into[i] = (byte) c;
+        }
+        if (outside < 0) {
+            throw unprintable(name, json.getString());
         }
         return length;
     }
@@ -102,6 +100,16 @@ final class FieldReader {
         };
     }
 
+    private static Problem unprintable(String name, String text) {
+        int at = (int) text.chars().takeWhile(c -> c >= ' ' && c <= '~').count();
+        return Problem.invalid(String.format(
+                Locale.ROOT,
+                "%s has U+%04X at position %d; only printable ASCII is allowed",
+                name,
+                (int) text.charAt(at),
+                at));
+    }
+
     private static char[] charactersOf(String name, JsonParser json) {
         requireString(name, json);
         return json.getStringCharacters();
@@ -125,6 +133,7 @@ final class FieldReader {
     }
 
     private static boolean fitsLong(JsonParser json) {
-        return json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+        return json.getStringLength() <= DIGITS_THAT_ALWAYS_FIT
+                || json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
     }
 }

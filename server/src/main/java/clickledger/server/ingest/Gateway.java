@@ -22,6 +22,10 @@ public final class Gateway {
 
     private static final int MAX_VERDICTS_PER_SHARD = 1 << 15;
 
+    private static final int SHORTEST_BEAT_MS = 10;
+    private static final int LONGEST_BEAT_MS = 50;
+    private static final int SHARDS_PER_BEAT_MS = 2;
+
     /** For senders that don't batch, writing this answer anew would be a tenth of a request's work. */
     private static final WriteAnswer ONE_CLICK_ACCEPTED = new WriteAnswer(1, 0, null, 0, 0, List.of());
 
@@ -57,6 +61,11 @@ public final class Gateway {
         transport.serve(
                 GatewayReport.Read.class,
                 (_, _) -> CompletableFuture.completedFuture(clicks.report().plus(verdicts.report())));
+    }
+
+    /** How often a busy node sends to the click shards. Each gets a message each time, so more shards take longer beats. */
+    public static long beatMs(ClusterSpec spec) {
+        return Math.clamp(spec.clickShards() / SHARDS_PER_BEAT_MS, SHORTEST_BEAT_MS, LONGEST_BEAT_MS);
     }
 
     public List<Route> routes() {

@@ -10,8 +10,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** The items of one HTTP request that go to one click shard. They are stored together, in order, or not at all. */
 abstract class Part {
-    private final IntArrayList indexes = new IntArrayList();
+    private final IntArrayList indexes;
     private final CompletableFuture<List<ItemResult>> outcome = new CompletableFuture<>();
+
+    Part(int expectedItems) {
+        indexes = new IntArrayList(expectedItems);
+    }
 
     abstract int bytes();
 

@@ -16,6 +16,10 @@ final class VerdictPart extends Part {
     private final List<Verdict> verdicts = new ArrayList<>();
     private int bytes;
 
+    VerdictPart() {
+        super(0);
+    }
+
     static StoreVerdicts join(List<VerdictPart> parts) {
         return new StoreVerdicts(
                 parts.stream().flatMap(part -> part.verdicts.stream()).toList());

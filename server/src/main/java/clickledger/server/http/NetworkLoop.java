@@ -1,0 +1,39 @@
+package clickledger.server.http;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
+
+/** A network thread. Under load it works in rounds, which {@link PacedIo} times. */
+public final class NetworkLoop extends SingleThreadIoEventLoop {
+    private NetworkLoop(IoEventLoopGroup group, Executor thread, IoHandlerFactory io) {
+        super(group, thread, io);
+    }
+
+    static EventLoopGroup group(int threads, long beatMs) {
+        return new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory("http", true), executor -> new PacedIo(executor, beatMs)) {
+            @Override
+            protected IoEventLoop newChild(Executor thread, IoHandlerFactory io, Object... unused) {
+                return new NetworkLoop(this, thread, io);
+            }
+        };
+    }
+
+    /**
+     * Runs a task on this thread once the round's requests have been read: on the next beat under load, and otherwise
+     * as soon as the sockets are drained. Safe for any thread.
+     */
+    public void atEndOfRound(Runnable task) {
+        if (inEventLoop()) {
+            ((PacedIo) ioHandler()).atEndOfRound(() -> safeExecute(task));
+        } else {
+            execute(() -> atEndOfRound(task));
+        }
+    }
+}
