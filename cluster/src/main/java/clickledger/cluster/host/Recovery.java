@@ -56,6 +56,8 @@ final class Recovery {
     private long neededIndex = -1;
     private boolean newcomer;
 
+    private record Life(PeerId self, LogFolder.Contents contents) {}
+
     Recovery(HostServices services, ShardId shard, ShardFolder folder, Set<String> suspects, IntConsumer pace) {
         this.services = services;
         this.shard = shard;
@@ -85,16 +87,13 @@ final class Recovery {
     /** Throws if it needs a copy that no node in reach can give. The caller tries again. */
     RaftMember.Origin prepare(Replica.Factory factory) throws IOException {
         Manifest manifest = readManifest();
-        PeerId self = soundIdentity(manifest).orElse(null);
-        if (self == null) {
-            self = PeerId.newcomer(services.self());
-            folder.assume(self);
-            mark.reset(new Mark(self.incarnation(), 0, -1));
-            newcomer = true;
-            retirement = null;
+        Life life = soundLife(manifest).orElse(null);
+        if (life == null) {
+            life = newLife(manifest);
         }
+        PeerId self = life.self();
         LogFolder log = folder.log();
-        LogFolder.Contents contents = log.recover(manifest == null ? null : manifest.base(), mark);
+        LogFolder.Contents contents = life.contents();
         try (DiskFileStore store = new DiskFileStore(folder.files())) {
             FileCopier copier = new FileCopier(services, shard, store, pace);
             long minIndex = Math.max(neededIndex, contents.firstIndex() - 1);
@@ -103,14 +102,15 @@ final class Recovery {
             boolean curable = !lost.isEmpty() && copier.hasCheckpointWithout(lost, minIndex);
             if (folder.isCopying() || neededIndex >= 0 || curable) {
                 manifest = copyCheckpoint(copier, minIndex);
-                log.recover(manifest.base(), mark);
+                contents = log.recover(manifest.base(), mark);
             }
         } finally {
             // If no copy began, the replica may vote again meanwhile, and the leader will say what it needs by then.
             neededIndex = -1;
         }
         present.clear();
-        return new RaftMember.Origin(self, founders(self), log, manifest == null ? null : manifest.base(), mark);
+        return new RaftMember.Origin(
+                self, founders(self), log, contents, manifest == null ? null : manifest.base(), mark);
     }
 
     /** Without its checkpoint a log that has been trimmed is found damaged, and one that hasn't is enough. */
@@ -124,7 +124,16 @@ final class Recovery {
         }
     }
 
-    private Optional<PeerId> soundIdentity(@Nullable Manifest manifest) throws IOException {
+    private Life newLife(@Nullable Manifest manifest) throws IOException {
+        PeerId self = PeerId.newcomer(services.self());
+        folder.assume(self);
+        mark.reset(new Mark(self.incarnation(), 0, -1));
+        newcomer = true;
+        retirement = null;
+        return new Life(self, folder.log().recover(manifest == null ? null : manifest.base(), mark));
+    }
+
+    private Optional<Life> soundLife(@Nullable Manifest manifest) throws IOException {
         String objection;
         try {
             Optional<PeerId> stored = folder.readIdentity();
@@ -140,7 +149,7 @@ final class Recovery {
                     : services.identity().objection(shard, onDisk).orElse(null);
             if (objection == null) {
                 mark.reset(onDisk);
-                return stored;
+                return Optional.of(new Life(stored.get(), contents));
             }
         } catch (DamagedFileException e) {
             objection = e.getMessage();

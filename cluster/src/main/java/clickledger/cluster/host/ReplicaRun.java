@@ -190,10 +190,9 @@ final class ReplicaRun implements RaftOwner {
         end(new Ending.Retired(what));
     }
 
-    /** Ratis asks once while the member is still being built. */
     @Override
     public long appliedIndex() {
-        return applier == null ? -1 : applier.appliedIndex();
+        return applier.appliedIndex();
     }
 
     @Override

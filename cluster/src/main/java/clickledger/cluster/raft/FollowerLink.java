@@ -4,7 +4,6 @@ import clickledger.cluster.identity.PeerId;
 import clickledger.cluster.net.Elapsed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,14 +30,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowerLink extends LogAppenderBase {
     private static final int MAX_APPEND_BYTES = 4 << 20;
-    private static final int MAX_APPEND_ENTRIES = 2048;
 
-    /** A follower this close to the end is served from memory. One further back may need the disk. */
-    private static final int CACHED_ENTRIES = 2;
+    /** For a follower this close to the end, whoever has news builds the append. A longer one gets another thread. */
+    private static final int NEAR_ENTRIES = 2;
 
     final TransportRpc rpc;
     final PeerId peer;
     final long term;
+    private final DirectLead lead;
     private final RaftRpcRequestProto header;
     private final AtomicBoolean appending = new AtomicBoolean();
     private final AtomicInteger unansweredReads = new AtomicInteger();
@@ -50,9 +49,11 @@ final class FollowerLink extends LogAppenderBase {
     private volatile boolean fit;
     private volatile boolean diskLow;
 
-    FollowerLink(TransportRpc rpc, RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    FollowerLink(
+            TransportRpc rpc, DirectLead lead, RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         super(server, state, follower);
         this.rpc = rpc;
+        this.lead = lead;
         peer = PeerId.parse(follower.getId().toString());
         term = server.getInfo().getCurrentTerm();
         header = RaftRpcRequestProto.newBuilder()
@@ -84,7 +85,7 @@ final class FollowerLink extends LogAppenderBase {
         return running && getServer().getInfo().getCurrentTerm() == term;
     }
 
-    /** Ratis calls this when an entry is added, and when the commit index rises. */
+    /** Ratis calls this when it has added an entry, and when it has raised the commit index. */
     @Override
     public void notifyLogAppender() {
         rpc.owner.committed();
@@ -173,12 +174,13 @@ final class FollowerLink extends LogAppenderBase {
         return unansweredReads.get() == 0 && silenceMs() < 2 * RaftTiming.HEARTBEAT_MS;
     }
 
-    private void pump() {
+    /** Sends what the follower lacks, unless an append is under way. */
+    void pump() {
         try {
             while (hasWork() && appending.compareAndSet(false, true)) {
                 if (!hasWork()) {
                     appending.set(false);
-                } else if (getRaftLog().getNextIndex() - getFollower().getNextIndex() <= CACHED_ENTRIES) {
+                } else if (isNear(getFollower().getNextIndex())) {
                     append();
                 } else {
                     rpc.network.blocking.execute(this::append);
@@ -187,6 +189,10 @@ final class FollowerLink extends LogAppenderBase {
         } catch (RuntimeException e) {
             rpc.owner.failed(e);
         }
+    }
+
+    private boolean isNear(long index) {
+        return rpc.log.nextIndex() - index <= NEAR_ENTRIES && rpc.log.isCached(index);
     }
 
     private boolean hasWork() {
@@ -229,7 +235,10 @@ final class FollowerLink extends LogAppenderBase {
     }
 
     private void matched(long index) {
-        if (isRunning() && getFollower().updateMatchIndex(index)) {
+        if (!isRunning() || !getFollower().updateMatchIndex(index)) {
+            return;
+        }
+        if (!lead.commit() || getLeaderState().isFollowerBootstrapping(getFollower())) {
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
     }
@@ -241,25 +250,10 @@ final class FollowerLink extends LogAppenderBase {
 
     /** Empty if the first entry has been trimmed. */
     private List<LogEntryProto> read(long firstIndex) {
-        List<LogEntryProto> entries = new ArrayList<>();
-        long endIndex = Math.min(getRaftLog().getNextIndex(), firstIndex + MAX_APPEND_ENTRIES);
-        int sizeBytes = 0;
-        for (long index = firstIndex; index < endIndex && sizeBytes < MAX_APPEND_BYTES; index++) {
-            LogEntryProto entry = readEntry(index);
-            if (entry == null) {
-                break;
-            }
-            entries.add(entry);
-            sizeBytes += entry.getSerializedSize();
-        }
-        return entries;
-    }
-
-    private @Nullable LogEntryProto readEntry(long index) {
         try {
-            return getRaftLog().get(index);
+            return rpc.log.read(firstIndex, Long.MAX_VALUE, MAX_APPEND_BYTES);
         } catch (IOException e) {
-            if (isRunning() && index >= getRaftLog().getStartIndex()) {
+            if (isRunning() && firstIndex >= rpc.log.firstIndex()) {
                 rpc.owner.failed(e);
             }
             throw new UncheckedIOException(e);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What only a leader can do or know. Safe for any thread; nothing blocks. */
 public final class Leadership {
-    /** Ratis refuses proposals while a transfer is pending. */
+    /** Proposals are refused while a transfer is pending. */
     private static final long TRANSFER_TIMEOUT_MS = 500;
 
     private static final long SLOW_ANSWER_MS = 20;
@@ -30,13 +30,15 @@ public final class Leadership {
     private final PeerId self;
     private final TransportRpc rpc;
     private final RaftServer.Division division;
+    private final DirectLead lead;
     private final Supplier<Voters> voters;
     private final ClientId admin = ClientId.randomId();
 
-    Leadership(PeerId self, TransportRpc rpc, RaftServer.Division division, Supplier<Voters> voters) {
+    Leadership(PeerId self, TransportRpc rpc, RaftServer.Division division, DirectLead lead, Supplier<Voters> voters) {
         this.self = self;
         this.rpc = rpc;
         this.division = division;
+        this.lead = lead;
         this.voters = voters;
     }
 
@@ -99,6 +101,17 @@ public final class Leadership {
         return links().stream().anyMatch(link -> link.matchIndex() < index);
     }
 
+    /** The last entry that all the followers that answer have, or {@code Long.MAX_VALUE} if there are none. */
+    long sentToAllIndex() {
+        long index = Long.MAX_VALUE;
+        for (FollowerLink link : rpc.links) {
+            if (link.silenceMs() < RaftTiming.QUORUM_SILENCE_MS) {
+                index = Math.min(index, link.matchIndex());
+            }
+        }
+        return index;
+    }
+
     /** The voters that have been fit to lead for at least {@code fitForMs}, the most up to date first. */
     public List<PeerId> successors(long fitForMs) {
         List<PeerId> current = voters.get().current();
@@ -116,7 +129,7 @@ public final class Leadership {
         RaftPeerId to = successor == null ? null : RaftPeerId.valueOf(successor.toString());
         var request = new TransferLeadershipRequest(
                 admin, division.getId(), RaftMember.groupOf(rpc.shard), 0, to, TRANSFER_TIMEOUT_MS);
-        return submit(() -> division.getRaftServer().transferLeadershipAsync(request));
+        return lead.whileHandingOver(() -> submit(() -> division.getRaftServer().transferLeadershipAsync(request)));
     }
 
     /** Changes the voters unless they have changed meanwhile. A newcomer votes only once it has caught up. */

@@ -10,41 +10,44 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntConsumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The folder in which Ratis keeps one member's vote and log. We check it before Ratis opens it, and sync it. */
+/** The folder of one member's vote and log, laid out as Ratis would, and what a crash or damage may have done to it. */
 public final class LogFolder {
     private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
-    private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
-
-    /** What an entry costs in memory while its segment is kept, however small it is. */
-    private static final int ENTRY_WEIGHT_BYTES = 1024;
 
     private final Path root;
     private final Path current;
-    private volatile @Nullable Path syncedOpenSegment;
 
-    /**
-     * What the folder holds.
-     *
-     * @param firstIndex the first entry that it can replay
-     * @param lastIndex the last entry that it holds, in the log or in the checkpoint
-     */
-    public record Contents(long ballot, long firstIndex, long lastIndex) {}
+    /** What the folder holds. All its segments are closed. */
+    public static final class Contents {
+        private final long firstIndex;
+        final List<Slot> slots;
+        private final long ballot;
 
-    /** @param lastIndex -1 while it is open */
-    private record Segment(Path path, long firstIndex, long lastIndex) {
-        boolean isOpen() {
-            return lastIndex < 0;
+        private Contents(long ballot, long firstIndex, List<Slot> slots) {
+            this.ballot = ballot;
+            this.firstIndex = firstIndex;
+            this.slots = slots;
+        }
+
+        public long ballot() {
+            return ballot;
+        }
+
+        /** The first entry that it can replay. */
+        public long firstIndex() {
+            return firstIndex;
+        }
+
+        /** The last entry that it holds, in the log or in the checkpoint. */
+        public long lastIndex() {
+            return firstIndex + slots.size() - 1;
         }
     }
 
@@ -68,27 +71,27 @@ public final class LogFolder {
         long baseIndex = base == null ? -1 : base.index();
         finishRolls();
         List<Segment> segments = segments();
-        List<Long> terms = new ArrayList<>();
-        long firstIndex = verify(segments, baseIndex, terms);
+        List<Slot> slots = new ArrayList<>();
+        long firstIndex = verify(segments, baseIndex, slots);
         if (firstIndex > baseIndex + 1) {
             throw damaged(current, "the log starts at entry " + firstIndex + ", past its checkpoint");
         }
-        long lastIndex = firstIndex + terms.size() - 1;
+        long lastIndex = firstIndex + slots.size() - 1;
+        long lastTerm = Math.max(slots.isEmpty() ? 0 : slots.getLast().term, base == null ? 0 : base.term());
         if (base != null
                 && firstIndex <= baseIndex
-                && (lastIndex < baseIndex || terms.get((int) (baseIndex - firstIndex)) != base.term())) {
+                && (lastIndex < baseIndex || slots.get((int) (baseIndex - firstIndex)).term != base.term())) {
             // The checkpoint came from another replica, and what this log has past it was never committed.
             if (lastIndex > baseIndex) {
                 mark.lowerIndex(baseIndex);
             }
             delete(segments().reversed());
             firstIndex = baseIndex + 1;
-            lastIndex = baseIndex;
+            slots.clear();
         }
-        long lastTerm = Math.max(terms.isEmpty() ? 0 : terms.getLast(), base == null ? 0 : base.term());
         long ballot = recoverVote(lastTerm, mark);
         restoreConfiguration(base);
-        return new Contents(ballot, firstIndex, lastIndex);
+        return new Contents(ballot, firstIndex, slots);
     }
 
     /** Whether the log is still sound up to an entry that it has synced. A segment that goes meanwhile counts as sound. */
@@ -97,7 +100,7 @@ public final class LogFolder {
             pace.accept((int) segment.path().toFile().length());
             try {
                 long lastIndex = segment.isOpen() ? syncedIndex : segment.lastIndex();
-                if (segment.firstIndex() + scan(segment).terms().size() <= lastIndex) {
+                if (segment.firstIndex + scan(segment).entries().size() <= lastIndex) {
                     return false;
                 }
             } catch (IOException e) {
@@ -109,44 +112,16 @@ public final class LogFolder {
         return true;
     }
 
+    Segment newSegment(long firstIndex) {
+        return new Segment(current, firstIndex);
+    }
+
+    VoteFile vote() {
+        return new VoteFile(current.resolve("raft-meta"));
+    }
+
     void sync() throws IOException {
-        // Ratis interrupts its own threads at elections, which would abort the fsync.
-        boolean interrupted = Thread.interrupted();
-        try {
-            Durable.syncDirectory(current);
-        } finally {
-            if (interrupted) {
-                Thread.currentThread().interrupt();
-            }
-        }
-    }
-
-    /** Makes the name of a new segment durable, before any entry in it is acknowledged. */
-    void syncIfRolled() throws IOException {
-        Path known = syncedOpenSegment;
-        if (known == null || !Files.exists(known)) {
-            Segment open = segments().stream()
-                    .filter(Segment::isOpen)
-                    .findFirst()
-                    .orElseThrow(() -> new IOException("the open segment is gone from " + current));
-            sync();
-            syncedOpenSegment = open.path();
-        }
-    }
-
-    /** The last entry that can go if the newest {@code keepBytes} of closed segments stay, or -1. */
-    long lastIndexBeyond(long keepBytes) throws IOException {
-        long weightBytes = 0;
-        for (Segment segment : segments().reversed()) {
-            if (!segment.isOpen()) {
-                long entries = segment.lastIndex() - segment.firstIndex() + 1;
-                weightBytes += segment.path().toFile().length() + entries * ENTRY_WEIGHT_BYTES;
-                if (weightBytes > keepBytes) {
-                    return segment.lastIndex();
-                }
-            }
-        }
-        return -1;
+        Durable.syncDirectory(current);
     }
 
     /** A power cut may keep a new segment and lose the renaming that closed the one before. */
@@ -154,60 +129,69 @@ public final class LogFolder {
         List<Segment> segments = segments();
         for (int i = 0; i + 1 < segments.size(); i++) {
             Segment segment = segments.get(i);
-            long lastIndex = segments.get(i + 1).firstIndex() - 1;
-            if (segment.isOpen() && lastIndex >= segment.firstIndex()) {
-                Durable.move(segment.path(), current.resolve("log_" + segment.firstIndex() + "-" + lastIndex));
+            long lastIndex = segments.get(i + 1).firstIndex - 1;
+            if (segment.isOpen() && lastIndex >= segment.firstIndex) {
+                segment.closeAt(lastIndex);
+                sync();
             }
         }
     }
 
-    /** Fills in the terms of the unbroken run of entries that ends the log, and gives the index of its first. */
-    private long verify(List<Segment> segments, long baseIndex, List<Long> terms) throws IOException {
+    /** Fills in the unbroken run of entries that ends the log, and gives the index of its first. */
+    private long verify(List<Segment> segments, long baseIndex, List<Slot> slots) throws IOException {
         long firstIndex = baseIndex + 1;
         for (int i = 0; i < segments.size(); i++) {
             Segment segment = segments.get(i);
-            if (terms.isEmpty() || segment.firstIndex() != firstIndex + terms.size()) {
+            if (slots.isEmpty() || segment.firstIndex != firstIndex + slots.size()) {
                 // A gap does no harm if the checkpoint covers it, which the caller checks.
-                if (segment.firstIndex() <= baseIndex + 1) {
+                if (segment.firstIndex <= baseIndex + 1) {
                     delete(segments.subList(0, i));
                 }
-                firstIndex = segment.firstIndex();
-                terms.clear();
+                firstIndex = segment.firstIndex;
+                slots.clear();
             }
             SegmentScan scan = scan(segment);
             if (segment.isOpen() && i == segments.size() - 1 && scan.tail() != SegmentScan.Tail.DAMAGED) {
                 cutTail(segment, scan);
-                terms.addAll(scan.terms());
+                addSlots(segment, scan, slots);
             } else if (!segment.isOpen() && isWhole(segment, scan)) {
-                terms.addAll(scan.terms().subList(0, (int) (segment.lastIndex() - segment.firstIndex() + 1)));
+                addSlots(segment, scan, slots);
             } else if (!segment.isOpen() && segment.lastIndex() <= baseIndex) {
                 LOG.warn("{} is damaged, but the checkpoint covers it", segment.path());
                 delete(segments.subList(0, i + 1));
                 firstIndex = baseIndex + 1;
-                terms.clear();
+                slots.clear();
             } else {
                 throw damaged(
                         segment.path(),
-                        "entry " + (segment.firstIndex() + scan.terms().size()) + " is unreadable");
+                        "entry " + (segment.firstIndex + scan.entries().size()) + " is unreadable");
             }
         }
         return firstIndex;
     }
 
+    private static void addSlots(Segment closed, SegmentScan scan, List<Slot> slots) throws IOException {
+        for (SegmentScan.Found found : scan.entries()) {
+            if (found.entry().getIndex() <= closed.lastIndex()) {
+                slots.add(Slot.stored(found.entry(), new Slot.Place(closed, found.start(), found.end())));
+            }
+        }
+    }
+
     private static SegmentScan scan(Segment segment) throws IOException {
-        return SegmentScan.of(Files.readAllBytes(segment.path()), segment.firstIndex());
+        return SegmentScan.of(segment.readAll(), segment.firstIndex);
     }
 
     private static boolean isWhole(Segment closed, SegmentScan scan) {
-        return closed.firstIndex() + scan.terms().size() > closed.lastIndex();
+        return closed.firstIndex + scan.entries().size() > closed.lastIndex();
     }
 
-    /** Also syncs: a killed process may have written entries that it never synced, and Ratis will count them. */
-    private static void cutTail(Segment open, SegmentScan scan) throws IOException {
+    /** Also syncs and closes it: a killed process may have written entries that it never synced, and they will count. */
+    private void cutTail(Segment open, SegmentScan scan) throws IOException {
         if (scan.tail() == SegmentScan.Tail.UNFINISHED) {
             LOG.info("dropping an unfinished write at byte {} of {}", scan.soundBytes(), open.path());
         }
-        if (scan.terms().isEmpty()) {
+        if (scan.entries().isEmpty()) {
             Files.delete(open.path());
             return;
         }
@@ -215,11 +199,13 @@ public final class LogFolder {
             file.setLength(scan.soundBytes());
             file.getFD().sync();
         }
+        open.closeAt(open.firstIndex + scan.entries().size() - 1);
+        sync();
     }
 
     /** Ballots are synced to the mark before they are sent, so the mark can stand in for an unreadable vote file. */
     private long recoverVote(long lastTerm, MarkFile.Slot mark) throws IOException {
-        VoteFile vote = new VoteFile(current.resolve("raft-meta"));
+        VoteFile vote = vote();
         OptionalLong stored = vote.read();
         if (stored.isPresent()) {
             // A copied checkpoint may be of a later term than any that this member has heard of.
@@ -254,20 +240,7 @@ public final class LogFolder {
     }
 
     private List<Segment> segments() throws IOException {
-        List<Segment> segments = new ArrayList<>();
-        try (Stream<Path> files = Files.list(current)) {
-            files.forEach(path -> {
-                Matcher name = SEGMENT_NAME.matcher(path.getFileName().toString());
-                if (name.matches()) {
-                    segments.add(
-                            name.group(1) != null
-                                    ? new Segment(path, Long.parseLong(name.group(1)), -1)
-                                    : new Segment(path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
-                }
-            });
-        }
-        segments.sort(Comparator.comparingLong(Segment::firstIndex));
-        return segments;
+        return Segment.allIn(current);
     }
 
     private static DamagedFileException damaged(Path file, String problem) {

@@ -12,14 +12,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -32,7 +30,7 @@ final class RaftInbox implements AutoCloseable {
     private static final int MAX_WAITING = 64;
 
     private final RaftServer.Division division;
-    private final Promises promises;
+    private final RatisLog log;
     private final RaftOwner owner;
     private final Backlog backlog;
     private final ThreadPoolExecutor slowLane;
@@ -40,9 +38,9 @@ final class RaftInbox implements AutoCloseable {
     private volatile long leaderCommitIndex = -1;
     private volatile long leaderHeardMs = Elapsed.nowMs();
 
-    RaftInbox(RaftServer.Division division, Promises promises, RaftOwner owner, Backlog backlog) {
+    RaftInbox(RaftServer.Division division, RatisLog log, RaftOwner owner, Backlog backlog) {
         this.division = division;
-        this.promises = promises;
+        this.log = log;
         this.owner = owner;
         this.backlog = backlog;
         slowLane = new ThreadPoolExecutor(
@@ -82,9 +80,8 @@ final class RaftInbox implements AutoCloseable {
     private CompletableFuture<byte[]> vote(int fromNode, RaftCall call) throws IOException {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.proto());
         checkAddresses(fromNode, request.getServerRequest());
-        byte[] reply = division.getRaftServer().requestVote(request).toByteArray();
-        promises.keepBallot();
-        return CompletableFuture.completedFuture(reply);
+        return CompletableFuture.completedFuture(
+                division.getRaftServer().requestVote(request).toByteArray());
     }
 
     private CompletableFuture<byte[]> stand(int fromNode, RaftCall call) throws IOException {
@@ -103,7 +100,7 @@ final class RaftInbox implements AutoCloseable {
             checkMemory(request);
             return deliver(call, request);
         }
-        if (owner.appliedIndex() < log().getLastCommittedIndex() && backlog.bytes() > owner.maxBacklogBytes()) {
+        if (owner.appliedIndex() < log.getLastCommittedIndex() && backlog.bytes() > owner.maxBacklogBytes()) {
             throw unavailable("has too much to apply");
         }
         // Ratis fails on overlapping appends, which a retry or a new leader can cause.
@@ -117,8 +114,7 @@ final class RaftInbox implements AutoCloseable {
         long term = request.getLeaderTerm();
         boolean routine = division.getInfo().getCurrentTerm() == term
                 && division.getInfo().isFollower()
-                && promises.keptTerm() == term
-                && firstConflict(request) < 0;
+                && log.keptTerm() == term;
         // If heartbeats are late, the append goes through Ratis, and so counts as one.
         var direct = routine && leaderSilenceMs() < 3 * RaftTiming.HEARTBEAT_MS / 2
                 ? DirectAppend.attempt(division, request)
@@ -126,22 +122,12 @@ final class RaftInbox implements AutoCloseable {
         if (direct != null) {
             return direct.thenApply(reply -> stored(call, request, reply));
         }
-        return routine ? store(call, request, -1) : slowly(() -> store(call, request, firstConflict(request)));
+        return routine ? store(call, request) : slowly(() -> store(call, request));
     }
 
-    private CompletableFuture<byte[]> store(RaftCall call, AppendEntriesRequestProto request, long conflictIndex)
-            throws IOException {
-        boolean truncates = conflictIndex >= 0
-                && request.getLeaderTerm() >= division.getInfo().getCurrentTerm();
-        if (truncates) {
-            promises.beforeTruncating(conflictIndex);
-        }
+    private CompletableFuture<byte[]> store(RaftCall call, AppendEntriesRequestProto request) throws IOException {
         return handToRatis(request)
                 .thenCompose(reply -> attempt(() -> {
-                    if (truncates) {
-                        promises.afterTruncating();
-                    }
-                    promises.keepBallot();
                     if (reply.getResult() == AppendResult.NOT_LEADER) {
                         return CompletableFuture.completedFuture(reply.toByteArray());
                     }
@@ -163,7 +149,7 @@ final class RaftInbox implements AutoCloseable {
         TermIndex last = request.getEntriesCount() == 0
                 ? null
                 : TermIndex.valueOf(request.getEntriesList().getLast());
-        if (last == null || last.getIndex() + 1 >= log().getNextIndex() || !log().contains(last)) {
+        if (last == null || last.getIndex() + 1 >= log.getNextIndex() || !log.contains(last)) {
             return ratis.appendEntriesAsync(request);
         }
         return ratis.appendEntriesAsync(request.toBuilder()
@@ -193,20 +179,19 @@ final class RaftInbox implements AutoCloseable {
 
     private byte[] stored(RaftCall call, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
         // Ratis tries only once to store a new term, and then goes on in it.
-        if (promises.keptTerm() < request.getLeaderTerm()) {
+        if (log.keptTerm() < request.getLeaderTerm()) {
             owner.failed(new IOException("term " + request.getLeaderTerm() + " could not be stored"));
             throw unavailable("cannot store its term");
         }
         leaderCommitIndex = call.commitIndex();
         if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() > 0) {
-            // Ratis acknowledges at once an entry that it has already queued, synced or not.
-            if (log().getFlushIndex() < reply.getMatchIndex()) {
+            // A repeat that went in as a heartbeat has waited for nothing.
+            if (log.getFlushIndex() < reply.getMatchIndex()) {
                 throw unavailable("is still syncing");
             }
-            promises.holds(reply.getMatchIndex());
             backlog.add(call.proto().length);
         }
-        if (log().getLastCommittedIndex() < call.resumeIndex() - 1) {
+        if (log.getLastCommittedIndex() < call.resumeIndex() - 1) {
             owner.needsCheckpoint(call.resumeIndex() - 1);
         }
         owner.committed();
@@ -225,21 +210,11 @@ final class RaftInbox implements AutoCloseable {
     private void checkMemory(AppendEntriesRequestProto heartbeat) {
         long acknowledged =
                 heartbeat.hasPreviousLog() ? heartbeat.getPreviousLog().getIndex() : -1;
-        if (acknowledged >= log().getNextIndex()
+        if (acknowledged >= log.getNextIndex()
                 && heartbeat.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
             owner.forgot("the leader knows that it once held entry " + acknowledged);
             throw unavailable("has lost entries");
         }
-    }
-
-    private long firstConflict(AppendEntriesRequestProto request) {
-        for (LogEntryProto entry : request.getEntriesList()) {
-            TermIndex held = log().getTermIndex(entry.getIndex());
-            if (held != null && held.getTerm() != entry.getTerm()) {
-                return entry.getIndex();
-            }
-        }
-        return -1;
     }
 
     private CompletableFuture<byte[]> slowly(CheckedSupplier<CompletableFuture<byte[]>, IOException> step) {
@@ -255,10 +230,6 @@ final class RaftInbox implements AutoCloseable {
             result = CompletableFuture.failedFuture(e);
         }
         return result.exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)));
-    }
-
-    private RaftLog log() {
-        return division.getRaftLog();
     }
 
     private Refusal unavailable(String why) {

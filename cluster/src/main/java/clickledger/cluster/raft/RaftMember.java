@@ -7,6 +7,7 @@ import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -16,16 +17,12 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
-import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -39,18 +36,25 @@ import org.jspecify.annotations.Nullable;
 public final class RaftMember implements AutoCloseable {
     public static final int MAX_ENTRY_BYTES = 16 << 20;
 
+    private static final int READ_AHEAD_BYTES = 1 << 20;
+
     final TransportRpc rpc;
     final RaftInbox inbox;
     final RaftServer.Division division;
     private final PeerId self;
-    private final LogFolder folder;
-    private final Promises promises;
+    private final DiskLog entries;
+    private final RatisLog log;
+    private final DirectLead lead;
     private final RatisHooks hooks;
     private final RaftServer server;
     private final Leadership leadership;
     private final Backlog backlog = new Backlog();
     private final Fragments fragments = new Fragments();
-    private final ClientId proposer = ClientId.randomId();
+    private final ByteString proposer = ClientId.randomId().toByteString();
+
+    /** Committed entries that {@link #take} has read ahead. */
+    private final ArrayDeque<LogEntryProto> untaken = new ArrayDeque<>();
+
     private volatile @Nullable ParsedVoters parsed;
     private long notCandidateMs = Elapsed.nowMs();
     private long lastFlushIndex;
@@ -65,34 +69,37 @@ public final class RaftMember implements AutoCloseable {
             PeerId self,
             List<PeerId> founders,
             LogFolder folder,
+            LogFolder.Contents contents,
             @Nullable LogBase base,
             MarkFile.Slot mark) {}
 
     private record ParsedVoters(RaftConfiguration source, Voters voters) {}
 
-    /** The folder must have been {@linkplain LogFolder#recover recovered}. */
     public RaftMember(RaftNetwork network, ShardId shard, Origin origin, RaftOwner owner) throws IOException {
         self = origin.self();
-        folder = origin.folder();
-        promises = new Promises(folder, origin.mark());
-        hooks = new RatisHooks(owner, promises, folder, origin.base(), this::isLatestCommitOfGroupLeader);
-        rpc = new TransportRpc(network, shard, owner, promises);
+        entries = new DiskLog(origin.folder(), origin.contents(), origin.mark(), this::synced);
+        hooks = new RatisHooks(owner, origin.base());
+        rpc = new TransportRpc(network, shard, owner, entries, this::lead);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.toString()))
                 .setGroup(RaftGroup.valueOf(groupOf(shard), raftPeers(origin.founders())))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.of(folder.root(), origin.founders().indexOf(self) == 0))
+                .setProperties(RatisSettings.of(
+                        origin.folder().root(), origin.founders().indexOf(self) == 0))
                 .setParameters(rpc.asParameters())
                 .setStateMachine(hooks)
                 .build();
         division = server.getDivision(groupOf(shard));
-        inbox = new RaftInbox(division, promises, owner, backlog);
-        leadership = new Leadership(self, rpc, division, this::voters);
+        log = new RatisLog(division, entries, origin, owner);
+        RatisInternals.install(division, log);
+        lead = new DirectLead(self, rpc, division, this::voters);
+        inbox = new RaftInbox(division, log, owner, backlog);
+        leadership = new Leadership(self, rpc, division, lead, this::voters);
     }
 
     public void start() throws IOException {
+        entries.start("log-" + rpc.shard, rpc.owner::failed);
         server.start();
-        promises.keepBallot();
         rpc.network.members.put(rpc.shard, this);
     }
 
@@ -118,7 +125,7 @@ public final class RaftMember implements AutoCloseable {
             notCandidateMs = nowMs;
         }
         boolean stuck = nowMs - Math.max(notCandidateMs, rpc.canvassedMs()) > RaftTiming.STUCK_CANDIDATE_MS;
-        return !stuck && division.getInfo().isAlive() && log().isOpened();
+        return !stuck && division.getInfo().isAlive() && log.isOpened();
     }
 
     /** The latest in the log, committed or not. */
@@ -136,7 +143,7 @@ public final class RaftMember implements AutoCloseable {
 
     /** Never past what this member has synced. */
     public long commitIndex() {
-        return log().getLastCommittedIndex();
+        return log.getLastCommittedIndex();
     }
 
     /** The commit index that a leader last sent, or -1. */
@@ -159,52 +166,38 @@ public final class RaftMember implements AutoCloseable {
             int offset = number * Fragments.MAX_BYTES;
             int length = Math.min(Fragments.MAX_BYTES, entry.length - offset);
             ByteString fragment = UnsafeByteOperations.unsafeWrap(entry, offset, length);
-            if (!append(term, Fragments.callId(proposalId, number, count), fragment)) {
+            var data = StateMachineLogEntryProto.newBuilder()
+                    .setClientId(proposer)
+                    .setCallId(Fragments.callId(proposalId, number, count))
+                    .setLogData(fragment);
+            if (!lead.append(term, data.build())) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean append(long term, long callId, ByteString data) {
-        RaftClientRequest request = RaftClientRequest.newBuilder()
-                .setClientId(proposer)
-                .setServerId(server.getId())
-                .setGroupId(division.getMemberId().getGroupId())
-                .setCallId(callId)
-                .setMessage(Message.valueOf(data))
-                .setType(RaftClientRequest.writeRequestType())
-                .build();
-        hooks.beginProposal(term);
-        try {
-            // The server's own submit method goes through a thread pool, which may reorder.
-            ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
-        } catch (IOException e) {
-            rpc.owner.failed(e);
-        }
-        return hooks.proposalAppended();
-    }
-
     /** Reads the next committed entry for the replica to apply. It may wait for the disk. */
     public LogEntry take(long index) {
-        LogEntryProto entry;
-        try {
-            entry = log().get(index);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (untaken.isEmpty()) {
+            try {
+                untaken.addAll(entries.read(index, commitIndex() + 1, READ_AHEAD_BYTES));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
-        if (entry == null) {
-            throw new IllegalStateException("committed entry " + index + " is not in the log");
+        LogEntryProto entry = untaken.poll();
+        if (entry == null || entry.getIndex() != index) {
+            throw new IllegalStateException("committed entry " + index + " is not next in the log");
         }
-        // A leader acknowledges nothing, but its own copy counted towards the commit.
-        promises.holds(index);
+        entries.release(Math.min(index, leadership.sentToAllIndex()));
         backlog.take(entry.getSerializedSize(), index == commitIndex());
         if (entry.hasConfigurationEntry()) {
             return new LogEntry.Configuration(entry.getTerm(), entry.toByteArray());
         }
         StateMachineLogEntryProto data = entry.getStateMachineLogEntry();
         byte[] whole = fragments.add(data.getCallId(), data.getLogData());
-        boolean own = data.getClientId().equals(proposer.toByteString());
+        boolean own = data.getClientId().equals(proposer);
         return whole == null
                 ? new LogEntry.Fragment(entry.getTerm())
                 : new LogEntry.Data(entry.getTerm(), whole, own ? Fragments.proposalId(data.getCallId()) : -1);
@@ -213,17 +206,13 @@ public final class RaftMember implements AutoCloseable {
     /** Drops log segments that a durable checkpoint covers, but keeps about {@code keepBytes} for slow followers. */
     public void trim(LogBase base, long keepBytes) throws IOException {
         hooks.checkpointed(base);
-        long covered = Math.min(base.index(), hooks.passedIndex());
-        long index = Math.min(covered, folder.lastIndexBeyond(keepBytes));
-        if (index >= 0) {
-            log().purge(index);
-        }
+        entries.trim(base.index(), keepBytes);
     }
 
     /** Whether entries have waited for the disk for too long. For one thread, which asks regularly. */
     public boolean isDiskStalled() {
-        long flushIndex = log().getFlushIndex();
-        if (flushIndex != lastFlushIndex || flushIndex + 1 >= log().getNextIndex()) {
+        long flushIndex = log.getFlushIndex();
+        if (flushIndex != lastFlushIndex || flushIndex + 1 >= log.getNextIndex()) {
             lastFlushIndex = flushIndex;
             lastFlushedMs = Elapsed.nowMs();
         }
@@ -232,20 +221,16 @@ public final class RaftMember implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        boolean started = rpc.network.members.remove(rpc.shard, this);
+        rpc.network.members.remove(rpc.shard, this);
         inbox.close();
-        // Ratis's updater must not meet an unreadable entry while it is being stopped; before that, it closes cleanly.
-        long committed = started ? commitIndex() : -1;
-        while (hooks.passedIndex() < committed && division.getInfo().isAlive()) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        try (entries) {
+            division.close();
+            // If Ratis is already closing it, that returns at once, while it may still store a vote.
+            while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+            }
+            server.close();
         }
-        stopCacheEviction();
-        division.close();
-        // If Ratis is already closing it, that returns at once, while the log is still open.
-        while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
-        }
-        server.close();
     }
 
     static RaftGroupId groupOf(ShardId shard) {
@@ -274,25 +259,14 @@ public final class RaftMember implements AutoCloseable {
         return peers.stream().map(peer -> PeerId.parse(peer.getId().toString())).toList();
     }
 
-    /** A leader's links tell its replica of each commit. A lone member has only Ratis's thread for that. */
-    private boolean isLatestCommitOfGroupLeader(long index) {
-        return !rpc.links.isEmpty() && index == commitIndex();
+    private DirectLead lead() {
+        return lead;
     }
 
-    /** Closing the log waits for this thread while holding the lock that the thread may be waiting for. */
-    private void stopCacheEviction() {
-        String name = division.getMemberId() + "-cacheEviction";
-        for (Thread thread : Thread.getAllStackTraces().keySet()) {
-            if (thread.getName().startsWith(name)) {
-                while (thread.isAlive()) {
-                    thread.interrupt();
-                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
-                }
-            }
+    /** A leader's own copy counts towards a commit. */
+    private void synced() {
+        if (division.getInfo().isLeader() && !lead.commit()) {
+            RatisInternals.updateCommit(division);
         }
-    }
-
-    private RaftLog log() {
-        return division.getRaftLog();
     }
 }

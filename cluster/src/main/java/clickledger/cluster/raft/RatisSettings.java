@@ -9,14 +9,10 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
-import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
 /** Where we depart from Ratis's defaults. */
 final class RatisSettings {
-    /** The largest entry, with room for Ratis's own fields. */
-    private static final int MAX_RECORD_BYTES = Fragments.MAX_BYTES + 1024;
-
     private RatisSettings() {}
 
     /** @param eager whether this member should stand first, so that a starting cluster's leaders are spread */
@@ -25,8 +21,8 @@ final class RatisSettings {
         RaftConfigKeys.Rpc.setType(properties, new TransportRpc.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDir.toFile()));
         elections(properties, eager);
-        log(properties);
-        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, ms(1000));
+        Log.setLogMetadataEnabled(properties, false);
+        Log.setAppendEntriesComposeEnabled(properties, false);
         RaftServerConfigKeys.setStagingCatchupGap(properties, 50);
         RaftServerConfigKeys.setStagingTimeout(properties, ms(3000));
         // By default a process that was paused for a minute closes its server for good.
@@ -43,20 +39,6 @@ final class RatisSettings {
         LeaderElection.setLeaderStepDownWaitTime(properties, ms(RaftTiming.MAX_ELECTION_MS));
         // A change names one new voter at most, but that is half of a group that grows from one to two.
         LeaderElection.setMemberMajorityAdd(properties, true);
-    }
-
-    private static void log(RaftProperties properties) {
-        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_RECORD_BYTES));
-        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_RECORD_BYTES + 8));
-        // Twice the bound on pending proposals, so that appending never waits for the disk.
-        Log.setQueueByteLimit(properties, SizeInBytes.valueOf("128MB"));
-        Log.setQueueElementLimit(properties, 2 * RaftServerConfigKeys.Write.ELEMENT_LIMIT_DEFAULT);
-        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
-        Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
-        Log.setSegmentCacheNumMax(properties, 2);
-        Log.setPurgeGap(properties, 1);
-        Log.setLogMetadataEnabled(properties, false);
-        Log.setAppendEntriesComposeEnabled(properties, false);
     }
 
     private static TimeDuration ms(long millis) {

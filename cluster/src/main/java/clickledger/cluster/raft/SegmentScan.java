@@ -1,25 +1,27 @@
 package clickledger.cluster.raft;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The readable part of one of Ratis's log segments: a header, then records of a length, an entry and a CRC-32C, then
- * the zeros with which Ratis fills a file ahead of its writes.
+ * The readable part of a log segment. The format is Ratis's: a header, then records of a length, an entry and a CRC-32C,
+ * then perhaps zeros.
  *
- * @param terms the term of each sound entry
  * @param soundBytes where the sound entries end
  */
-record SegmentScan(List<Long> terms, int soundBytes, Tail tail) {
+record SegmentScan(List<Found> entries, int soundBytes, Tail tail) {
     private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
     private static final int SECTOR_BYTES = 512;
     private static final int MAX_LENGTH_BYTES = 4;
@@ -35,26 +37,48 @@ record SegmentScan(List<Long> terms, int soundBytes, Tail tail) {
         DAMAGED
     }
 
+    /** @param entry shares the bytes that were scanned */
+    record Found(LogEntryProto entry, int start, int end) {}
+
+    static void writeHeader(OutputStream out) throws IOException {
+        out.write(HEADER);
+    }
+
+    static void write(LogEntryProto entry, OutputStream out) throws IOException {
+        CheckedOutputStream checked = new CheckedOutputStream(out, new CRC32C());
+        // A small buffer, which the entry's data then goes round.
+        CodedOutputStream record = CodedOutputStream.newInstance(checked, 128);
+        record.writeMessageNoTag(entry);
+        record.flush();
+        int crc = (int) checked.getChecksum().getValue();
+        out.write(ByteBuffer.allocate(Integer.BYTES).putInt(crc).array());
+    }
+
     static SegmentScan of(byte[] file, long firstIndex) {
-        List<Long> terms = new ArrayList<>();
+        List<Found> entries = new ArrayList<>();
         if (file.length < HEADER.length || !Arrays.equals(file, 0, HEADER.length, HEADER, 0, HEADER.length)) {
-            return new SegmentScan(terms, 0, hasGap(file, 0, HEADER.length) ? Tail.UNFINISHED : Tail.DAMAGED);
+            return new SegmentScan(entries, 0, hasGap(file, 0, HEADER.length) ? Tail.UNFINISHED : Tail.DAMAGED);
         }
         int start = HEADER.length;
         while (!isZeros(file, start, file.length)) {
             int end = recordEnd(file, start);
             if (!isSound(file, start, end)) {
                 boolean unfinished = hasGap(file, start, end) && !hasFlippedLength(file, start);
-                return new SegmentScan(terms, start, unfinished ? Tail.UNFINISHED : Tail.DAMAGED);
+                return new SegmentScan(entries, start, unfinished ? Tail.UNFINISHED : Tail.DAMAGED);
             }
-            LogEntryProto entry = entry(file, start);
-            if (entry == null || entry.getIndex() != firstIndex + terms.size()) {
-                return new SegmentScan(terms, start, Tail.DAMAGED);
+            LogEntryProto entry = parse(file, start);
+            if (entry == null || entry.getIndex() != firstIndex + entries.size()) {
+                return new SegmentScan(entries, start, Tail.DAMAGED);
             }
-            terms.add(entry.getTerm());
+            entries.add(new Found(entry, start, end));
             start = end;
         }
-        return new SegmentScan(terms, start, Tail.CLEAN);
+        return new SegmentScan(entries, start, Tail.CLEAN);
+    }
+
+    /** The record in a part of a segment, or null if it is not sound. */
+    static @Nullable LogEntryProto entry(byte[] part, int start, int end) {
+        return isSound(part, start, end) ? parse(part, start) : null;
     }
 
     /** Where the record says that it ends, which may be past the file's end. */
@@ -95,7 +119,7 @@ record SegmentScan(List<Long> terms, int soundBytes, Tail tail) {
         return false;
     }
 
-    private static @Nullable LogEntryProto entry(byte[] file, int start) {
+    private static @Nullable LogEntryProto parse(byte[] file, int start) {
         CodedInputStream record = UnsafeByteOperations.unsafeWrap(file, start, file.length - start)
                 .newCodedInput();
         record.enableAliasing(true);

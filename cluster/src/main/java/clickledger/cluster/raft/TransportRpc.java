@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -39,8 +40,9 @@ final class TransportRpc implements ServerFactory, RaftServerRpc {
     final RaftNetwork network;
     final ShardId shard;
     final RaftOwner owner;
+    final DiskLog log;
     final Set<FollowerLink> links = ConcurrentHashMap.newKeySet();
-    private final Promises promises;
+    private final Supplier<DirectLead> lead;
     private volatile long canvassedMs = Elapsed.nowMs();
 
     /** Ratis makes this by reflection, from its name. */
@@ -56,11 +58,12 @@ final class TransportRpc implements ServerFactory, RaftServerRpc {
         }
     }
 
-    TransportRpc(RaftNetwork network, ShardId shard, RaftOwner owner, Promises promises) {
+    TransportRpc(RaftNetwork network, ShardId shard, RaftOwner owner, DiskLog log, Supplier<DirectLead> lead) {
         this.network = network;
         this.shard = shard;
         this.owner = owner;
-        this.promises = promises;
+        this.log = log;
+        this.lead = lead;
     }
 
     /** When this member last asked for a vote. */
@@ -87,13 +90,12 @@ final class TransportRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-        return new FollowerLink(this, server, state, follower);
+        return new FollowerLink(this, lead.get(), server, state, follower);
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         canvassedMs = Elapsed.nowMs();
-        promises.keepBallot();
         byte[] reply = await(request.getServerRequest(), RaftCall.Kind.VOTE, request.toByteArray());
         // A removed member would close itself on this hint. It learns of its removal by asking the leader instead.
         return RequestVoteReplyProto.parseFrom(reply).toBuilder()

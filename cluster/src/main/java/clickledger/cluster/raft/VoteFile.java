@@ -10,10 +10,7 @@ import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.Properties;
 
-/**
- * Ratis's record of a member's term and vote. It has no checksum, and on a full disk Ratis renames an empty draft over
- * it.
- */
+/** A member's term and vote, in Ratis's format, which has no checksum. Release 0.1.0 could leave it empty on a full disk. */
 record VoteFile(Path path) {
     private static final String NOBODY = "n0-0";
 
@@ -41,7 +38,12 @@ record VoteFile(Path path) {
 
     /** Records a vote for nobody, which keeps whatever promise was made in that term. Gives the ballot. */
     long abstain(long term) throws IOException {
-        Durable.replace(path, ("term=" + term + "\nvotedFor=" + NOBODY + "\n").getBytes(StandardCharsets.US_ASCII));
-        return Mark.ballot(term, true);
+        return write(term, NOBODY);
+    }
+
+    /** Gives the ballot. {@code votedFor} is empty if it has not voted. */
+    long write(long term, String votedFor) throws IOException {
+        Durable.replace(path, ("term=" + term + "\nvotedFor=" + votedFor + "\n").getBytes(StandardCharsets.US_ASCII));
+        return Mark.ballot(term, !votedFor.isEmpty());
     }
 }

@@ -1,8 +1,10 @@
 package clickledger.cluster.raft;
 
 import clickledger.cluster.identity.PeerId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +27,14 @@ public record Voters(long index, List<PeerId> current, List<PeerId> outgoing) {
 
     boolean isQuorum(Predicate<PeerId> agrees) {
         return isMajority(current, agrees) && (outgoing.isEmpty() || isMajority(outgoing, agrees));
+    }
+
+    /** The highest index that a majority of the current voters has reached. */
+    long reachedByMajority(ToLongFunction<PeerId> reached) {
+        long[] indexes = new long[current.size()];
+        Arrays.setAll(indexes, i -> reached.applyAsLong(current.get(i)));
+        Arrays.sort(indexes);
+        return indexes[(indexes.length - 1) / 2];
     }
 
     private static boolean isMajority(List<PeerId> peers, Predicate<PeerId> agrees) {

@@ -25,6 +25,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.JavaUtils;
@@ -40,6 +41,7 @@ class RaftInboxTest {
     private static final PeerId FOLLOWER = new PeerId(1, 1);
     private static final PeerId LEADER = new PeerId(2, 2);
     private static final PeerId CANDIDATE = new PeerId(3, 3);
+    private static final PeerId ADDED = new PeerId(4, 4);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final RaftNetwork network = new RaftNetwork(new Unplugged(), Runnable::run);
@@ -52,8 +54,8 @@ class RaftInboxTest {
         MarkFile.Slot mark = marks.slot(SHARD);
         mark.reset(new Mark(FOLLOWER.incarnation(), 0, -1));
         LogFolder folder = new LogFolder(directory.resolve("log"), SHARD);
-        folder.recover(null, mark);
-        var origin = new RaftMember.Origin(FOLLOWER, List.of(FOLLOWER, LEADER, CANDIDATE), folder, null, mark);
+        var origin = new RaftMember.Origin(
+                FOLLOWER, List.of(FOLLOWER, LEADER, CANDIDATE), folder, folder.recover(null, mark), null, mark);
         member = new RaftMember(network, SHARD, origin, new IdleOwner());
         member.start();
     }
@@ -92,20 +94,41 @@ class RaftInboxTest {
     /** Otherwise the old voters could elect a leader beside the new ones. */
     @Test
     void aRepeatedAppendDoesNotUndoALaterChangeOfVoters() {
-        PeerId added = new PeerId(4, 4);
-        RaftConfigurationProto.Builder voters = RaftConfigurationProto.newBuilder();
-        RaftMember.raftPeers(List.of(FOLLOWER, LEADER, added))
-                .forEach(peer -> voters.addPeers(peer.getRaftPeerProto()));
         appendFirstEntry().join();
-        append(LogEntryProto.newBuilder().setIndex(1).setConfigurationEntry(voters))
+        append(LogEntryProto.newBuilder().setIndex(1).setConfigurationEntry(changedVoters()))
                 .join();
-        assertThat(member.voters().contains(added)).isTrue();
+        assertThat(member.voters().contains(ADDED)).isTrue();
 
         AppendEntriesReplyProto again = appendFirstEntry().join();
 
-        assertThat(member.voters().contains(added)).isTrue();
+        assertThat(member.voters().contains(ADDED)).isTrue();
         assertThat(again.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
         assertThat(again.getMatchIndex()).isZero();
+    }
+
+    /** Ratis's own log forgets the new voters together with the entries that they replace. */
+    @Test
+    void aChangeOfVotersThatReplacesAnUncommittedEntryTakesEffect() {
+        appendFirstEntry().join();
+        append(LogEntryProto.newBuilder()
+                        .setIndex(1)
+                        .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                                .setClientId(ClientId.randomId().toByteString())))
+                .join();
+
+        AppendEntriesReplyProto reply = append(
+                        2, LogEntryProto.newBuilder().setIndex(1).setConfigurationEntry(changedVoters()))
+                .join();
+
+        assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+        assertThat(member.voters().contains(ADDED)).isTrue();
+    }
+
+    private static RaftConfigurationProto.Builder changedVoters() {
+        RaftConfigurationProto.Builder voters = RaftConfigurationProto.newBuilder();
+        RaftMember.raftPeers(List.of(FOLLOWER, LEADER, ADDED))
+                .forEach(peer -> voters.addPeers(peer.getRaftPeerProto()));
+        return voters;
     }
 
     private CompletableFuture<AppendEntriesReplyProto> appendFirstEntry() {
@@ -115,11 +138,15 @@ class RaftInboxTest {
     }
 
     private CompletableFuture<AppendEntriesReplyProto> append(LogEntryProto.Builder entry) {
+        return append(1, entry);
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> append(long term, LogEntryProto.Builder entry) {
         AppendEntriesRequestProto.Builder append = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(from(LEADER))
-                .setLeaderTerm(1)
+                .setLeaderTerm(term)
                 .setLeaderCommit(-1)
-                .addEntries(entry.setTerm(1));
+                .addEntries(entry.setTerm(term));
         if (entry.getIndex() > 0) {
             append.setPreviousLog(TermIndexProto.newBuilder().setTerm(1).setIndex(entry.getIndex() - 1));
         }

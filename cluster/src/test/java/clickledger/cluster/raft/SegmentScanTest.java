@@ -3,6 +3,7 @@ package clickledger.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.raft.SegmentScan.Tail;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -50,8 +51,22 @@ class SegmentScanTest {
 
     @Test
     void readsEveryEntryUpToTheZeros() {
-        assertThat(SegmentScan.of(segment, FIRST_INDEX))
-                .isEqualTo(new SegmentScan(List.of(3L, 3L, 3L, 3L), endBytes, Tail.CLEAN));
+        SegmentScan scan = SegmentScan.of(segment, FIRST_INDEX);
+
+        assertThat(scan.entries()).extracting(found -> found.entry().getTerm()).containsExactly(3L, 3L, 3L, 3L);
+        assertThat(scan.soundBytes()).isEqualTo(endBytes);
+        assertThat(scan.tail()).isEqualTo(Tail.CLEAN);
+    }
+
+    @Test
+    void writesTheSameBytes() throws IOException {
+        ByteArrayOutputStream written = new ByteArrayOutputStream();
+        SegmentScan.writeHeader(written);
+        for (SegmentScan.Found found : SegmentScan.of(segment, FIRST_INDEX).entries()) {
+            SegmentScan.write(found.entry(), written);
+        }
+
+        assertThat(written.toByteArray()).isEqualTo(Arrays.copyOf(segment, endBytes));
     }
 
     @Test
@@ -67,7 +82,7 @@ class SegmentScanTest {
             Arrays.fill(holed, sector, sector + 512, (byte) 0);
             SegmentScan scan = SegmentScan.of(holed, FIRST_INDEX);
             assertThat(scan.tail()).isEqualTo(Tail.UNFINISHED);
-            assertThat(scan.terms()).hasSize(ENTRIES - 1);
+            assertThat(scan.entries()).hasSize(ENTRIES - 1);
         }
     }
 

@@ -1,0 +1,135 @@
+package clickledger.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * A new file that is appended to with direct I/O, at a fifth of the CPU that the page cache takes. A sync pads the last
+ * block with zeros, and the next writes that block again. Readers must go round the cache too, or it could keep the zeros.
+ */
+public final class DirectFile extends OutputStream {
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private static final OpenOption DIRECT = directOption();
+
+    private final FileChannel channel;
+    private final ByteBuffer buffer;
+    private final int blockBytes;
+
+    /** Where in the file the buffer begins. */
+    private long bufferOffset;
+
+    /** @param buffer from {@link #newBuffer}, and this file's alone until it is closed */
+    public DirectFile(Path path, ByteBuffer buffer) throws IOException {
+        blockBytes = blockBytes(path.resolveSibling(""));
+        channel = FileChannel.open(path, CREATE_NEW, WRITE, DIRECT);
+        this.buffer = buffer.clear();
+    }
+
+    public static ByteBuffer newBuffer(Arena arena) {
+        return arena.allocate(PIECE_BYTES, PIECE_BYTES).asByteBuffer();
+    }
+
+    /** What offsets, lengths and addresses must be multiples of, for the files in a folder. */
+    public static int blockBytes(Path folder) throws IOException {
+        return Math.clamp(Files.getFileStore(folder).getBlockSize(), 4096, PIECE_BYTES);
+    }
+
+    public static FileChannel openToRead(Path path) throws IOException {
+        return FileChannel.open(path, READ, DIRECT);
+    }
+
+    /** Gives fewer bytes if the file ends before. */
+    public static byte[] read(FileChannel file, int blockBytes, long offset, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        try (Arena arena = Arena.ofConfined()) {
+            int pieceBytes = Math.min(PIECE_BYTES, wholeBlocks(length + blockBytes, blockBytes));
+            ByteBuffer piece = arena.allocate(pieceBytes, blockBytes).asByteBuffer();
+            for (int done = 0; done < length; ) {
+                int skipped = (int) ((offset + done) % blockBytes);
+                int count = Math.min(length - done, file.read(piece.clear(), offset + done - skipped) - skipped);
+                if (count <= 0) {
+                    return Arrays.copyOf(bytes, done);
+                }
+                piece.get(skipped, bytes, done, count);
+                done += count;
+            }
+        }
+        return bytes;
+    }
+
+    public long sizeBytes() {
+        return bufferOffset + buffer.position();
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+        write(new byte[] {(byte) value});
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        for (int done = 0; done < length; ) {
+            if (!buffer.hasRemaining()) {
+                drain();
+            }
+            int count = Math.min(length - done, buffer.remaining());
+            buffer.put(bytes, offset + done, count);
+            done += count;
+        }
+    }
+
+    public void sync() throws IOException {
+        drain();
+        channel.force(false);
+    }
+
+    /** Cuts off the padding. It does not sync. */
+    @Override
+    public void close() throws IOException {
+        try (channel) {
+            channel.truncate(sizeBytes());
+        }
+    }
+
+    private void drain() throws IOException {
+        int filled = buffer.position();
+        MemorySegment.ofBuffer(buffer)
+                .asSlice(0, wholeBlocks(filled, blockBytes) - filled)
+                .fill((byte) 0);
+        ByteBuffer blocks = buffer.slice(0, wholeBlocks(filled, blockBytes));
+        while (blocks.hasRemaining()) {
+            channel.write(blocks, bufferOffset + blocks.position());
+        }
+        int finished = filled - filled % blockBytes;
+        buffer.limit(filled).position(finished).compact();
+        bufferOffset += finished;
+    }
+
+    /** By name, because javac warns of any mention of that class, and no annotation silences it. */
+    private static OpenOption directOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("this Java runtime lacks the module jdk.unsupported", e);
+        }
+    }
+
+    private static int wholeBlocks(int sizeBytes, int blockBytes) {
+        return Math.ceilDiv(sizeBytes, blockBytes) * blockBytes;
+    }
+}
