@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.replica.Done;
 import clickledger.core.archive.Archive;
 import clickledger.core.archive.ArchiveState;
 import clickledger.core.ids.IdCheckpoint;
@@ -25,7 +26,7 @@ final class Checkpointer {
     private record Capture(
             long index,
             ClickMachine.State machine,
-            Callable<IdCheckpoint> ids,
+            CompletableFuture<IdCheckpoint> ids,
             long verdictGeneration,
             CompletableFuture<ArchiveState> archive) {}
 
@@ -37,6 +38,7 @@ final class Checkpointer {
     private final Archive archive;
 
     private @Nullable Capture waiting;
+    private CompletableFuture<?> idsWritten = CompletableFuture.completedFuture(Done.DONE);
     private boolean saving;
     private long lastTookMs;
 
@@ -51,7 +53,12 @@ final class Checkpointer {
 
     /** Captures the shard as it is after the entry at {@code index}. */
     void capture(long index, ClickMachine.State machine) {
-        waiting = new Capture(index, machine, ids.checkpoint(), verdicts.freeze(), archive.stateOnceHeld());
+        // Lookups are slower until this has run, so it doesn't wait for the save's turn.
+        Callable<IdCheckpoint> writeIds = ids.checkpoint();
+        CompletableFuture<IdCheckpoint> savedIds = idsWritten.thenCompose(_ -> loop.background(writeIds));
+        idsWritten = savedIds;
+        loop.orStop(savedIds);
+        waiting = new Capture(index, machine, savedIds, verdicts.freeze(), archive.stateOnceHeld());
         saveNext();
     }
 
@@ -76,7 +83,7 @@ final class Checkpointer {
 
     /** The outbox goes last, because by then most of its batches have been delivered and need no file. */
     private CompletableFuture<?> save(Capture capture) {
-        CompletableFuture<IdCheckpoint> savedIds = loop.background(capture.ids());
+        CompletableFuture<IdCheckpoint> savedIds = capture.ids();
         CompletableFuture<VerdictStore.Flushed> flushed =
                 verdicts.flush(capture.verdictGeneration(), capture.machine().stampMs());
         return CompletableFuture.allOf(savedIds, flushed, capture.archive())

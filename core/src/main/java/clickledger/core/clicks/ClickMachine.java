@@ -1,5 +1,7 @@
 package clickledger.core.clicks;
 
+import java.util.function.Supplier;
+import clickledger.core.ids.Repeats;
 import clickledger.core.clicks.ClickShardStatus.Counters;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdIndex;
@@ -53,8 +55,7 @@ final class ClickMachine {
     private final Tally tally;
     private final Changes changes;
     private final Verdicts verdicts;
-    private final AttemptColumns rows = new AttemptColumns();
-    private final ByteWriter statuses = new ByteWriter(64);
+    private final AttemptStatuses statuses = new AttemptStatuses();
 
     private long batches;
     private long position;
@@ -62,6 +63,7 @@ final class ClickMachine {
     private long segmentOpenedMs;
     private int ticksSinceCheckpoint;
     private boolean cutSinceCheckpoint;
+    private boolean lastWasFormat1;
 
     ClickMachine(
             ClusterSpec spec,
@@ -86,7 +88,26 @@ final class ClickMachine {
         batchStartPosition = position;
     }
 
-    Writes.Outcome apply(Writes writes, AttemptRows attempts) {
+    /** Looks up the ids of an entry that would come next, with that clock. It changes nothing. */
+    Findings lookUp(AttemptRows attempts, List<Writes.VerdictGroup> groups, long clockMs) {
+        long stampMs = Math.max(stampMs(), clockMs);
+        IdIndex.Lookup lookup = ids.lookUp(attempts, stampMs);
+        List<Writes.Found> clicks = new ArrayList<>();
+        int first = 0;
+        for (Writes.VerdictGroup group : groups) {
+            @Nullable Charge[] named = Writes.Found.byIndex(group.found(), group.verdicts().size());
+            for (int i = 0; i < named.length; i++) {
+                Charge click = clickOf(group.verdicts().get(i), named[i], lookup, stampMs);
+                if (click != null) {
+                    clicks.add(new Writes.Found(first + i, click));
+                }
+            }
+            first += named.length;
+        }
+        return new Findings(position, ids.openSegment(), stampMs, lookup.repeats(), clicks);
+    }
+
+    Writes.Outcome apply(Writes writes, Supplier<AttemptRows> attempts) {
         if (changes.advanceTo(writes.stampMs())) {
             closeBatch();
             rollSegment();
@@ -96,11 +117,13 @@ final class ClickMachine {
         if (ids.openRows() == 0) {
             segmentOpenedMs = stampMs();
         }
-        byte[] attemptStatuses = applyAttempts(attempts);
-        List<byte[]> verdictStatuses = new ArrayList<>();
-        for (Writes.VerdictGroup group : writes.verdicts()) {
-            verdictStatuses.add(group.isStale(stampMs()) ? new byte[0] : applyVerdicts(group));
+        Findings findings = writes.findings();
+        lastWasFormat1 = findings == null;
+        if (findings == null || !holdsNow(findings)) {
+            findings = lookUp(attempts.get(), writes.verdicts(), stampMs());
         }
+        byte[] attemptStatuses = applyAttempts(attempts.get(), findings.repeats());
+        List<byte[]> verdictStatuses = applyVerdicts(writes.verdicts(), findings.clicks());
         if (writes.tick()) {
             closeBatch();
             heavyHitters.decay();
@@ -111,7 +134,7 @@ final class ClickMachine {
 
     boolean checkpointIsDue() {
         return cutSinceCheckpoint
-                || ids.openIsFull()
+                || (lastWasFormat1 ? ids.openIsFullInFormat1(stampMs()) : ids.openIsFull())
                 || stampMs() - segmentOpenedMs >= MAX_SEGMENT_AGE_MS
                 || verdictStore.openBytes() >= MAX_OPEN_VERDICT_BYTES
                 || ticksSinceCheckpoint >= maxTicks;
@@ -158,45 +181,40 @@ final class ClickMachine {
         return verdicts.story(clickId, stampMs());
     }
 
-    private byte[] applyAttempts(AttemptRows attempts) {
-        statuses.truncate(0);
-        while (rows.fill(attempts)) {
+    private boolean holdsNow(Findings findings) {
+        return findings.position() == position
+                && findings.segment() == ids.openSegment()
+                && findings.stampMs() == stampMs();
+    }
+
+    private byte[] applyAttempts(AttemptRows attempts, Repeats repeats) {
+        statuses.start(repeats.duplicates());
+        ids.appendAttempts(attempts, stampMs(), repeats, rows -> {
             takePositions(rows.size());
-            int first = statuses.size();
-            ids.appendAttempts(rows, stampMs(), this::decide);
-            IntPredicate isClick = row -> statuses.array()[first + row] == ItemStatus.ACCEPTED.code();
-            changes.clicked(rows, isClick);
-            verdicts.addClicks(rows, isClick, stampMs());
-        }
-        return statuses.toArray();
+            statuses.judge(rows, stampMs(), tally);
+            changes.clicked(rows, statuses);
+            verdicts.addClicks(rows, statuses, stampMs());
+        });
+        return statuses.all();
     }
 
-    private Decision decide(int row, @Nullable KnownClick known) {
-        ItemStatus validity = ClickRules.validity(rows.eventTimeMs(row), stampMs());
-        if (validity != ItemStatus.ACCEPTED) {
-            statuses.writeByte(validity.code());
-            tally.invalid++;
-            return Decision.INVALID;
+    private List<byte[]> applyVerdicts(List<Writes.VerdictGroup> groups, List<Writes.Found> found) {
+        int count = groups.stream().mapToInt(group -> group.verdicts().size()).sum();
+        @Nullable Charge[] clicks = Writes.Found.byIndex(found, count);
+        List<byte[]> codes = new ArrayList<>();
+        int first = 0;
+        for (Writes.VerdictGroup group : groups) {
+            codes.add(group.isStale(stampMs()) ? new byte[0] : applyVerdicts(group.verdicts(), clicks, first));
+            first += group.verdicts().size();
         }
-        if (known != null) {
-            statuses.writeByte(ItemStatus.DUPLICATE.code());
-            tally.duplicates++;
-            return Decision.DUPLICATE;
-        }
-        statuses.writeByte(ItemStatus.ACCEPTED.code());
-        return Decision.CLICK;
+        return codes;
     }
 
-    private byte[] applyVerdicts(Writes.VerdictGroup group) {
-        @Nullable Charge[] lookedUp = new Charge[group.verdicts().size()];
-        group.found().forEach(found -> lookedUp[found.index()] = found.click());
-        byte[] codes = new byte[lookedUp.length];
+    private byte[] applyVerdicts(List<Verdict> group, @Nullable Charge[] clicks, int first) {
+        byte[] codes = new byte[group.size()];
         for (int i = 0; i < codes.length; i++) {
-            Verdict verdict = group.verdicts().get(i);
-            Charge named = lookedUp[i];
-            ids.appendVerdict(verdict, stampMs());
-            codes[i] = verdicts.add(verdict, stampMs(), takePositions(1), () -> clickOf(verdict, named))
-                    .code();
+            ids.appendVerdict(group.get(i), stampMs());
+            codes[i] = verdicts.add(group.get(i), stampMs(), takePositions(1), clicks[first + i]).code();
         }
         verdicts.commit(stampMs());
         tally.verdicts += codes.length;
@@ -204,12 +222,15 @@ final class ClickMachine {
     }
 
     /** A named click that the leader didn't find is inside the horizon, if anywhere, and so the id's latest. */
-    private @Nullable Charge clickOf(Verdict verdict, @Nullable Charge named) {
-        long oldestMs = stampMs() - ClickRules.VERDICT_REACH_MS;
+    private static @Nullable Charge clickOf(Verdict verdict, @Nullable Charge named, IdIndex.Lookup lookup, long stampMs) {
+        if (verdict.action() != Verdict.Action.VOID) {
+            return null;
+        }
+        long oldestMs = stampMs - ClickRules.VERDICT_REACH_MS;
         if (named != null && named.eventTimeMs() >= oldestMs) {
             return named;
         }
-        KnownClick latest = ids.find(verdict.clickId(), stampMs());
+        KnownClick latest = lookup.clickOf(verdict.clickId());
         return latest == null || latest.eventTimeMs() < oldestMs
                 ? null
                 : new Charge(latest.advertiserId(), latest.adId(), latest.eventTimeMs(), latest.costMicros());

@@ -38,7 +38,7 @@ final class ClickState {
             case WRITES -> {
                 Writes writes = entry.writes();
                 outbox.markDelivered(writes.delivered());
-                Writes.Outcome outcome = machine.apply(writes, entry.attempts());
+                Writes.Outcome outcome = machine.apply(writes, entry::attempts);
                 if (machine.checkpointIsDue()) {
                     checkpointer.capture(index, machine.settle());
                 }

@@ -52,7 +52,7 @@ final class Leader {
         }
         proposer = leading
                 ? new Proposer(
-                        context, outbox, stale -> lookUp(stale.group().verdicts(), stale.bytes(), stale.answer()))
+                        context, machine, outbox, stale -> lookUp(stale.group().verdicts(), stale.bytes(), stale.answer()))
                 : null;
     }
 

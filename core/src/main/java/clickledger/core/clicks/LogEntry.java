@@ -1,18 +1,20 @@
 package clickledger.core.clicks;
 
+import clickledger.core.io.ByteWriter;
 import clickledger.core.archive.Listing;
 import clickledger.core.io.Wire;
 import clickledger.core.model.AttemptRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * One entry of a click shard's log: a format byte, a kind byte, the length of a record, that record as CBOR, and then
  * any packed attempts. They lie outside the record so that no replica copies them.
  */
 record LogEntry(byte[] bytes) {
-    private static final byte FORMAT = 1;
+    /** Format 2 added the leader's {@link Findings}, and measures a segment by the bytes of the log. */
+    private static final byte FORMAT = 2;
+
     private static final int HEAD_BYTES = 2 + Integer.BYTES;
 
     /** What an entry does. The codes are stored. */
@@ -29,29 +31,28 @@ record LogEntry(byte[] bytes) {
         }
     }
 
-    static LogEntry of(Writes writes, List<byte[]> attempts) {
+    static LogEntry of(Writes writes, ByteWriter attempts) {
         return of(Kind.WRITES, Wire.encode(writes), attempts);
     }
 
     static LogEntry of(Listing listing) {
-        return of(Kind.LISTING, Wire.encode(listing), List.of());
+        return of(Kind.LISTING, Wire.encode(listing), new ByteWriter(0));
     }
 
     static LogEntry checkpoint() {
-        return of(Kind.CHECKPOINT, new byte[0], List.of());
+        return of(Kind.CHECKPOINT, new byte[0], new ByteWriter(0));
     }
 
-    private static LogEntry of(Kind kind, byte[] encoded, List<byte[]> attempts) {
-        int attemptBytes = attempts.stream().mapToInt(rows -> rows.length).sum();
-        ByteBuffer entry = ByteBuffer.allocate(HEAD_BYTES + encoded.length + attemptBytes);
+    private static LogEntry of(Kind kind, byte[] encoded, ByteWriter attempts) {
+        ByteBuffer entry = ByteBuffer.allocate(HEAD_BYTES + encoded.length + attempts.size());
         entry.put(FORMAT).put(kind.code).putInt(encoded.length).put(encoded);
-        attempts.forEach(entry::put);
+        entry.put(attempts.array(), 0, attempts.size());
         return new LogEntry(entry.array());
     }
 
     Kind kind() {
         for (Kind kind : Kind.values()) {
-            if (bytes[0] == FORMAT && bytes[1] == kind.code) {
+            if (bytes[0] >= 1 && bytes[0] <= FORMAT && bytes[1] == kind.code) {
                 return kind;
             }
         }

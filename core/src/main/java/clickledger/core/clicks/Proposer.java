@@ -1,5 +1,7 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.AttemptRows;
+import clickledger.core.io.ByteWriter;
 import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
@@ -16,19 +18,24 @@ import java.util.function.Consumer;
 /**
  * Joins queued requests into log entries for one term as leader. Consensus costs per entry and not per click, so one
  * entry is in flight at a time, and the next waits for a linger. Ticks ride on entries, or go alone when there are none.
+ *
+ * <p>With no entry in flight, the leader has applied all that the next one will follow. So it can look up that entry's
+ * ids for every replica, and has nothing to undo if the entry is lost.
  */
 final class Proposer {
     static final long TICK_MS = 500;
 
     /** A single request may be larger, and then goes alone. */
-    private static final int MAX_JOINED_BYTES = 2 << 20;
+    private static final int MAX_JOINED_BYTES = 6 << 20;
 
     private final ReplicaContext context;
     private final Loop loop;
+    private final ClickMachine machine;
     private final Outbox outbox;
     private final Consumer<Pending.Verdicts> lookAgain;
     private final Linger linger;
     private final ArrayDeque<Pending> queue = new ArrayDeque<>();
+    private final ByteWriter attempts = new ByteWriter(0);
 
     private boolean stopped;
     private boolean inFlight;
@@ -36,8 +43,9 @@ final class Proposer {
     private long queuedBytes;
     private long timerMs = Long.MIN_VALUE;
 
-    Proposer(ReplicaContext context, Outbox outbox, Consumer<Pending.Verdicts> lookAgain) {
+    Proposer(ReplicaContext context, ClickMachine machine, Outbox outbox, Consumer<Pending.Verdicts> lookAgain) {
         this.context = context;
+        this.machine = machine;
         this.outbox = outbox;
         this.lookAgain = lookAgain;
         loop = context.loop();
@@ -126,13 +134,13 @@ final class Proposer {
     }
 
     private LogEntry join(List<Pending> taken, long clockMs) {
-        List<byte[]> attempts = new ArrayList<>();
+        attempts.truncate(0);
         List<Writes.VerdictGroup> verdicts = new ArrayList<>();
         long stampMs = clockMs;
         boolean tick = tickDue;
         for (Pending pending : taken) {
             switch (pending) {
-                case Pending.Attempts some -> attempts.add(some.request().rows());
+                case Pending.Attempts some -> attempts.write(some.request().rows(), 0, some.bytes());
                 case Pending.Verdicts some -> verdicts.add(some.group());
                 case Pending.Advance advance -> {
                     stampMs = Math.max(stampMs, advance.nowMs());
@@ -140,7 +148,9 @@ final class Proposer {
                 }
             }
         }
-        return LogEntry.of(new Writes(stampMs, tick, verdicts, tick ? outbox.acknowledged() : new long[0]), attempts);
+        Findings findings = machine.lookUp(new AttemptRows(attempts.array(), 0, attempts.size()), verdicts, stampMs);
+        long[] delivered = tick ? outbox.acknowledged() : new long[0];
+        return LogEntry.of(new Writes(stampMs, tick, verdicts, delivered, findings), attempts);
     }
 
     private void answer(List<Pending> taken, Writes.Outcome outcome) {

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import org.jspecify.annotations.Nullable;
 import clickledger.core.model.Verdict;
 import clickledger.core.verdicts.Charge;
 import java.util.List;
@@ -10,12 +11,13 @@ import java.util.List;
  * @param stampMs the leader's clock; the stamp is the later of this and the previous one
  * @param tick whether the entry closes a batch
  * @param delivered each ledger shard's last committed batch, as far as the leader knows; empty without a tick
+ * @param findings absent from an entry of format 1
  */
-record Writes(long stampMs, boolean tick, List<VerdictGroup> verdicts, long[] delivered) {
+record Writes(long stampMs, boolean tick, List<VerdictGroup> verdicts, long[] delivered, @Nullable Findings findings) {
 
     /**
-     * One request's verdicts, with the old clicks that the leader looked up for them. Applying an entry never reads the
-     * archive, so a void whose click may have left the horizon must bring that click along.
+     * One request's verdicts, with the old clicks that the leader looked up for them. That search can be long, so it
+     * is made off the loop, for each void whose click may have left the horizon.
      *
      * @param lookedUpAtMs the shard's stamp at the lookup
      * @param found in the order of the verdicts
@@ -39,8 +41,14 @@ record Writes(long stampMs, boolean tick, List<VerdictGroup> verdicts, long[] de
         }
     }
 
-    /** The click that the verdict at {@code index} names by id and event time. */
-    record Found(int index, Charge click) {}
+    /** The click of the verdict at {@code index}. */
+    record Found(int index, Charge click) {
+        static @Nullable Charge[] byIndex(List<Found> all, int verdicts) {
+            @Nullable Charge[] clicks = new Charge[verdicts];
+            all.forEach(found -> clicks[found.index()] = found.click());
+            return clicks;
+        }
+    }
 
     /**
      * What applying the entry decided.

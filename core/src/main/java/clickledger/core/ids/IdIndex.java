@@ -1,5 +1,7 @@
 package clickledger.core.ids;
 
+import java.util.function.Consumer;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptColumns;
@@ -31,23 +33,34 @@ public interface IdIndex extends AutoCloseable {
         void restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost);
     }
 
-    /** Applies the rules to one attempt after another. It must not call the index. */
-    interface Judge {
-        /**
-         * Returns {@code INVALID}, or else {@code DUPLICATE} exactly when {@code known} is not null.
-         *
-         * @param row the attempt's place in the columns
-         * @param known the id's click, if the id had a valid attempt stamped at most the horizon earlier, inclusive.
-         *     Earlier rows of the same batch count
-         */
-        Decision decide(int row, @Nullable KnownClick known);
+    /** What {@link #lookUp} found. It holds until the next call of the index. */
+    interface Lookup {
+        Repeats repeats();
+
+        /** What {@link #find} would say of the id once the attempts are stored. */
+        @Nullable
+        KnownClick clickOf(String clickId);
     }
 
     /** The position that the next attempt or verdict gets. */
     long nextPosition();
 
-    /** Stores the attempts in the open segment, with their decisions. */
-    void appendAttempts(AttemptColumns rows, long stampMs, Judge judge);
+    /** The number of the open segment. */
+    long openSegment();
+
+    /**
+     * Tells which attempts would be duplicates if they were stored next, with this stamp: the valid ones whose id had a
+     * valid attempt stamped at most the horizon earlier, inclusive. Earlier rows among them count. It stores nothing.
+     */
+    Lookup lookUp(AttemptRows attempts, long stampMs);
+
+    /**
+     * Stores the attempts in the open segment. It looks up nothing and reads no file.
+     *
+     * @param repeats what {@link #lookUp} gives for them now, on this replica or another
+     * @param parsed is given all the attempts, a run at a time, so that the caller need not parse them again
+     */
+    void appendAttempts(AttemptRows attempts, long stampMs, Repeats repeats, Consumer<AttemptColumns> parsed);
 
     void appendVerdict(Verdict verdict, long stampMs);
 
@@ -60,6 +73,12 @@ public interface IdIndex extends AutoCloseable {
 
     /** Whether the open segment has reached its bound in rows or bytes. Roll it before the next log entry. */
     boolean openIsFull();
+
+    /**
+     * {@link #openIsFull} as release 0.1.0 judged it, by the size of rows in its own form. Call it after each entry that
+     * the release logged, so that a replay rolls its segments, and so closes its batches, where that did.
+     */
+    boolean openIsFullInFormat1(long stampMs);
 
     /**
      * Closes the open segment, which must not be empty. The next {@link #checkpoint} writes its files. If several
@@ -75,7 +94,7 @@ public interface IdIndex extends AutoCloseable {
 
     /**
      * Captures the index as it is now; the open segment must be empty. Run the result off the loop, while the index goes
-     * on: it writes every captured segment that is still unwritten. It may also be dropped without being run.
+     * on: it writes the locators that are still unwritten, and takes their ids into the table. It may also be dropped without being run.
      */
     Callable<IdCheckpoint> checkpoint();
 

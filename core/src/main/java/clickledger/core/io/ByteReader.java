@@ -20,6 +20,10 @@ public final class ByteReader {
         return position < end;
     }
 
+    public int remaining() {
+        return end - position;
+    }
+
     public int readByte() {
         return bytes[position++] & 0xFF;
     }

@@ -91,6 +91,11 @@ public final class AttemptRows {
         reader.seek(offset);
     }
 
+    /** The size of the rows that {@link #next} has not read yet. */
+    public int remainingBytes() {
+        return reader.remaining();
+    }
+
     public byte[] array() {
         return reader.array();
     }

@@ -47,7 +47,7 @@ final class VerdictHistory {
     /** {@link #waitingSinceMs} as the store last heard it. */
     long storedWaitingSinceMs = VerdictStore.NOT_WAITING;
 
-    ItemStatus addVoid(String verdictId, long stampMs, Supplier<@Nullable Charge> click, VoidChanges changes) {
+    ItemStatus addVoid(String verdictId, long stampMs, @Nullable Charge found, VoidChanges changes) {
         Key key = keys.computeIfAbsent(verdictId, _ -> new Key());
         boolean duplicate = inReach(key.lastVoidMs, stampMs);
         key.lastVoidMs = stampMs;
@@ -60,7 +60,6 @@ final class VerdictHistory {
         if (inReach(key.lastRetractionMs, stampMs)) {
             return ItemStatus.ACCEPTED;
         }
-        Charge found = click.get();
         if (found == null) {
             key.waiting = true;
             return ItemStatus.PENDING;

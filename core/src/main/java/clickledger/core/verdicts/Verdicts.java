@@ -30,8 +30,8 @@ public final class Verdicts {
         this.changes = changes;
     }
 
-    /** Applies a verdict. {@code click} finds a void's click, and is asked only if the void can have an effect. */
-    public ItemStatus add(Verdict verdict, long stampMs, long position, Supplier<@Nullable Charge> click) {
+    /** Applies a verdict. {@code click} is a void's click, if one is known. */
+    public ItemStatus add(Verdict verdict, long stampMs, long position, @Nullable Charge click) {
         VerdictHistory history = changed.computeIfAbsent(verdict.clickId(), clickId -> load(clickId, stampMs));
         ItemStatus status = switch (verdict.action()) {
             case VOID -> history.addVoid(verdict.verdictId(), stampMs, click, changes);

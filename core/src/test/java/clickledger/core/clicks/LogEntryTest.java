@@ -25,7 +25,7 @@ class LogEntryTest {
         Verdict verdict = new Verdict("v1", "c0", Verdict.Action.VOID, "farm", 5L, "analyst");
         Writes.Found found = new Writes.Found(0, new Charge(17, 4211, 5, 250_000));
         Writes.VerdictGroup group = new Writes.VerdictGroup(List.of(verdict), 990, List.of(found));
-        Writes writes = new Writes(1000, true, List.of(group), new long[] {3, 4});
+        Writes writes = new Writes(1000, true, List.of(group), new long[] {3, 4}, null);
         Attempt attempt = new Attempt("c1", 17, 4211, 900, 250_000, "pub-88");
 
         LogEntry entry = new LogEntry(HexFormat.of().parseHex(FORMAT_1.replace("\n", "")));

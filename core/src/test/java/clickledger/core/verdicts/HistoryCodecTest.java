@@ -34,8 +34,8 @@ class HistoryCodecTest implements VoidChanges {
 
     private VerdictHistory history() {
         VerdictHistory history = new VerdictHistory();
-        history.addVoid("stands", STAMP_MS - 2, () -> new Charge(17, 4211, STAMP_MS - 900, 250_000), this);
-        history.addVoid("waits", STAMP_MS - 1, () -> null, this);
+        history.addVoid("stands", STAMP_MS - 2, new Charge(17, 4211, STAMP_MS - 900, 250_000), this);
+        history.addVoid("waits", STAMP_MS - 1, null, this);
         history.addRetraction("early", STAMP_MS, this);
         Verdict told = new Verdict("stands", "c1", Verdict.Action.VOID, "ferme à clics", Long.MIN_VALUE, "analyst");
         history.tell(told, STAMP_MS - 2, 41, ItemStatus.ACCEPTED);

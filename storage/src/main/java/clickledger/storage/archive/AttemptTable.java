@@ -67,7 +67,6 @@ final class AttemptTable {
                 in.integer(AD, row),
                 in.integer(EVENT_TIME, row),
                 in.integer(COST, row),
-                stampMs,
                 stampMs);
     }
 

@@ -18,7 +18,6 @@ final class CuckooTable {
     /** Freeing shared memory pauses every thread, so small tables are left to the garbage collector. */
     private static final int MAX_COLLECTED_BYTES = 64 * 1024;
 
-    private static final int ROOMY_ENTRIES = 15;
     private static final int COPY_BYTES = 16 * 1024;
 
     private final int depth;
@@ -34,6 +33,10 @@ final class CuckooTable {
     private long firstSegment;
     private int size;
 
+    /** Written so that the compiler keeps the reads that fetch cache lines. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
+
     /** For the hashes of a range of that depth, and for segments from {@code firstSegment} on. */
     @SuppressWarnings("MustBeClosedChecker") // free() closes the arena.
     CuckooTable(int depth, int lines, int groupBits, long firstSegment) {
@@ -48,65 +51,84 @@ final class CuckooTable {
 
     void locate(long hash, Prefetch into, int index) {
         long first = firstLine(hash);
-        into.set(index, memory, first, otherLine(first, fingerprint(hash)));
+        into.set(index, memory, first, otherLine(first, fingerprint(hash)), fingerprint(hash));
     }
 
-    /** Adds the segments before {@code endSegment} that may hold the hash. Some may be added twice. */
-    void search(long hash, long endSegment, LongArrayList into) {
+    /** Whether some entries are in neither of their lines. */
+    boolean hasOverflow() {
+        return !overflow.isEmpty();
+    }
+
+    /** Adds the segments before {@code endSegment} that may hold the hash, which has that place in its batch. */
+    void search(long hash, long endSegment, Candidates into, int place) {
         int fingerprint = fingerprint(hash);
         long first = firstLine(hash);
         long second = otherLine(first, fingerprint);
         if (file != null) {
-            searchLine(load(file, first), fingerprint, endSegment, into);
-            searchLine(load(file, second), fingerprint, endSegment, into);
+            searchLine(load(file, first), fingerprint, endSegment, into, place);
+            searchLine(load(file, second), fingerprint, endSegment, into, place);
         } else {
-            searchLine(first, fingerprint, endSegment, into);
-            searchLine(second, fingerprint, endSegment, into);
+            searchLine(first, fingerprint, endSegment, into, place);
+            searchLine(second, fingerprint, endSegment, into, place);
         }
         for (int i = 0; i < overflow.size(); i++) {
             int entry = (int) overflow.getLong(i);
             if (overflow.getLong(i) == overflowed(first, second, entry)
                     && (entry & Line.FINGERPRINT_MASK) == fingerprint) {
-                addGroup(entry, endSegment, into);
+                addGroup(entry, endSegment, into, place);
+            }
+        }
+    }
+
+    /** Reads the lines that the slice will change, so that their cache misses overlap. */
+    void touch(IdSlice slice) {
+        long[] hashes = slice.present;
+        int sum = 0;
+        for (int i = 0; i < slice.count; i++) {
+            long first = firstLine(hashes[i]);
+            sum += Line.count(memory, first) + Line.count(memory, otherLine(first, fingerprint(hashes[i])));
+        }
+        touched = sum;
+    }
+
+    /** Takes out the entries that the segment's duplicates make obsolete, unless they have expired. */
+    void removeMoved(IdSlice slice, long segment, long firstLive) {
+        for (int i = 0; i < slice.moves.size(); i++) {
+            long move = slice.moves.getLong(i);
+            long from = segment - (move & ~IdHash.MASK);
+            if (from >= Math.max(firstLive, firstSegment)) {
+                remove(move & IdHash.MASK, from);
             }
         }
     }
 
     /** The segment must be within reach of the tags: see {@link #groupsThrough}. */
-    void add(long hash, long segment) {
-        int entry = entry(hash, segment);
+    void addPresent(IdSlice slice, long segment) {
+        long[] hashes = slice.present;
+        int added = slice.count;
+        for (int i = 0; i < added; i++) {
+            add(hashes[i], entry(hashes[i], segment));
+        }
+        size += added;
+    }
+
+    private void add(long hash, int entry) {
         long first = firstLine(hash);
         long second = otherLine(first, entry & Line.FINGERPRINT_MASK);
         int firstCount = Line.count(memory, first);
         int secondCount = Line.count(memory, second);
-        int count = Math.min(firstCount, secondCount);
+        // Which line is emptier can't be predicted, so it is chosen without a branch.
+        int secondIsEmptier = (secondCount - firstCount) >> 31;
+        int count = firstCount ^ ((firstCount ^ secondCount) & secondIsEmptier);
         if (count < Line.ENTRIES) {
-            // Which line is emptier can't be predicted, so it is chosen without a branch.
-            long emptier = first ^ ((first ^ second) & ((secondCount - firstCount) >> 31));
-            Line.append(memory, emptier, count, entry);
+            Line.append(memory, first ^ ((first ^ second) & secondIsEmptier), count, entry);
         } else if (!displace(first, entry) && !displace(second, entry)) {
             overflow.add(overflowed(first, second, entry));
-        }
-        size++;
-    }
-
-    /** As {@link #add}, for a table that is being filled: while the first line has room to spare, it skips the other. */
-    void addQuickly(long hash, long segment) {
-        long first = firstLine(hash);
-        int count = Line.count(memory, first);
-        if (count < ROOMY_ENTRIES) {
-            Line.append(memory, first, count, entry(hash, segment));
-            size++;
-        } else {
-            add(hash, segment);
         }
     }
 
     /** Takes out an entry that was added. Equal entries are interchangeable, so no other id loses its own. */
-    void remove(long hash, long segment) {
-        if (segment < firstSegment) {
-            return;
-        }
+    private void remove(long hash, long segment) {
         int entry = entry(hash, segment);
         long first = firstLine(hash);
         long second = otherLine(first, entry & Line.FINGERPRINT_MASK);
@@ -195,26 +217,26 @@ final class CuckooTable {
         return memory.byteSize();
     }
 
-    private void searchLine(long line, int fingerprint, long endSegment, LongArrayList into) {
+    private void searchLine(long line, int fingerprint, long endSegment, Candidates into, int place) {
         if (Line.hasFingerprint(memory, line, fingerprint)) {
-            addGroups(line, fingerprint, endSegment, into);
+            addGroups(line, fingerprint, endSegment, into, place);
         }
     }
 
-    private void addGroups(long line, int fingerprint, long endSegment, LongArrayList into) {
+    private void addGroups(long line, int fingerprint, long endSegment, Candidates into, int place) {
         for (int index = Line.count(memory, line) - 1; index >= 0; index--) {
             int entry = Line.get(memory, line, index);
             if ((entry & Line.FINGERPRINT_MASK) == fingerprint) {
-                addGroup(entry, endSegment, into);
+                addGroup(entry, endSegment, into, place);
             }
         }
     }
 
-    private void addGroup(int entry, long endSegment, LongArrayList into) {
+    private void addGroup(int entry, long endSegment, Candidates into, int place) {
         long group = (firstSegment >> groupBits) + groupOffset(entry);
         long end = Math.min(endSegment, (group + 1) << groupBits);
         for (long segment = Math.max(firstSegment, group << groupBits); segment < end; segment++) {
-            into.add(segment);
+            into.add(place, segment);
         }
     }
 

@@ -2,14 +2,16 @@ package clickledger.storage.ids;
 
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which segments may hold an id's latest valid attempt. It is a cache of the locators, and is never saved.
+ * Tells which rolled segments may hold an id's latest valid attempt. It is a cache of their locators, and is never saved.
  *
- * <p>It is divided by hash into parts of bounded size. A part grows, shrinks, splits or spills to disk by being built
- * again from its slice of each locator, so the loop never waits for more than a part or two. On the loop only.
+ * <p>It is divided by hash into parts that fit a processor's cache. {@link #update} takes in new segments a part at a
+ * time, off the loop. A part grows, shrinks, splits or spills to disk by being built again, aside, from its slice of
+ * each locator. So a search waits at most for one part to take one segment's ids, and never for a file of the updater's.
  */
 final class FingerprintTable {
     static final int DEFAULT_MAX_PART_LINES = 12 * 1024;
@@ -17,13 +19,11 @@ final class FingerprintTable {
     private static final int MIN_LINES = PartSize.MIN_LINES;
     private static final int MAX_DEPTH = 16;
 
-    // Loads, as shares of all entries: when room is needed, the most that a sweep may leave, and the most beside a
-    // spill.
+    // Loads, as shares of all entries: when room is needed, and the most that a sweep or a build may leave.
     private static final double FULL_LOAD = 0.96;
     private static final double SWEPT_LOAD = 0.92;
-    private static final double FRESH_LOAD = 0.55;
 
-    // Tags in use: the most after a build, and where upkeep acts, well before they run out.
+    // Tags in use: the most after a build, and where a part is built again, well before they run out.
     private static final int BUILT_GROUPS = 800;
     private static final int CROWDED_GROUPS = 900;
     private static final int EXPIRED_GROUPS = 64;
@@ -31,23 +31,41 @@ final class FingerprintTable {
     /** A spilled part keeps room in memory for this fraction of its ids again, whatever the budget. */
     private static final int SPILLED_SHARE = 16;
 
-    /** The ids of one hash range. Those of the segments before {@code spillEnd} are in {@code spilled}. */
+    /** The rolled segments within the horizon, from number {@code first} on. */
+    record Live(long first, List<Segment> segments) {
+        long end() {
+            return first + segments.size();
+        }
+
+        Segment get(long number) {
+            return segments.get((int) (number - first));
+        }
+
+        /** About how many ids the segments from {@code from} on add. It is too low if many began in expired ones. */
+        long newIds(long from) {
+            long ids = 0;
+            for (long number = Math.max(first, from); number < end(); number++) {
+                ids += get(number).newIds();
+            }
+            return ids;
+        }
+    }
+
+    /** The ids of one hash range, in the segments before {@code end}. Those before {@code spillEnd} are spilled. */
     private static final class Part {
         final HashRange range;
         final CuckooTable table;
-        final int capacity;
-        final double leastLoad;
+        long end;
 
         @Nullable
         CuckooTable spilled;
 
         long spillEnd;
 
-        Part(HashRange range, CuckooTable table, double leastLoad) {
-            this.leastLoad = leastLoad;
+        Part(HashRange range, CuckooTable table, long end) {
             this.range = range;
             this.table = table;
-            capacity = entries(table.lines(), FULL_LOAD);
+            this.end = end;
         }
 
         long ids() {
@@ -55,93 +73,71 @@ final class FingerprintTable {
         }
     }
 
-    private final Segments segments;
     private final FileStore store;
     private final long budgetBytes;
     private final int maxPartLines;
-    private final long roomyBytes;
+
+    /** Held throughout an update. Only its holder changes the table, and so it may read without the other lock. */
+    private final Object updating = new Object();
+
+    private final IdSlice slice = new IdSlice();
+    private Live live;
+    private long spills;
+
+    /** Held to search the parts, and to change them. */
+    private final Object searching = new Object();
+
     private final Prefetch prefetch = new Prefetch();
 
     /** Indexed by the top {@link #depth} bits of a hash. A part of lesser depth fills several places. */
     private Part[] parts = new Part[1];
 
     private int depth;
-    private long memoryBytes;
-    private long spills;
-    private int upkeepIndex;
 
-    FingerprintTable(Segments segments, FileStore store, long budgetBytes, int maxPartLines, long roomyBytes) {
-        this.roomyBytes = roomyBytes;
-        this.segments = segments;
+    private volatile long end;
+    private volatile long memoryBytes;
+    private volatile boolean closed;
+
+    FingerprintTable(Live live, FileStore store, long budgetBytes, int maxPartLines) {
+        this.live = live;
         this.store = store;
         this.budgetBytes = budgetBytes;
         this.maxPartLines = maxPartLines;
-        try {
-            build(HashRange.ALL, segments.liveIdsEstimate());
-        } catch (RuntimeException failure) {
-            close();
-            throw failure;
-        }
+        replace(HashRange.ALL, live.newIds(live.first()), 0);
+        end = live.end();
     }
 
-    /** Reads the hashes' lines, so that their cache misses overlap. The result means nothing. */
-    long touch(long[] hashes, int count) {
-        for (int i = 0; i < count; i++) {
-            partOf(hashes[i]).table.locate(hashes[i], prefetch, i);
-        }
-        return prefetch.read(count);
+    /** A search that starts later covers all live segments before this one. */
+    long end() {
+        return end;
     }
 
-    /** Gives the rolled segments that may hold the hash, in any order. Some may be expired or given twice. */
-    void search(long hash, LongArrayList into) {
-        into.clear();
-        Part part = partOf(hash);
-        part.table.search(hash, segments.open().number(), into);
-        if (part.spilled != null) {
-            try {
-                part.spilled.search(hash, part.spillEnd, into);
-            } catch (DamagedFileException damage) {
-                rebuild(part);
-                search(hash, into);
+    /** Finds the segments that may hold each hash. Some may be expired. */
+    void search(long[] hashes, int count, Candidates into) {
+        for (int failed; (failed = trySearch(hashes, count, into)) < count; ) {
+            synchronized (updating) {
+                Part damaged = partOf(hashes[failed]);
+                rebuild(damaged, damaged.ids() + (live.newIds(damaged.end) >> damaged.range.depth()));
             }
         }
     }
 
-    /**
-     * Notes an id's first valid attempt in the open segment, which already holds it.
-     *
-     * @param segmentsBack how far back a duplicate's previous valid attempt lies, and 0 for a click
-     */
-    void add(long hash, int segmentsBack) {
-        Part part = partOf(hash);
-        long open = segments.open().number();
-        if (segmentsBack > 0) {
-            part.table.remove(hash, open - segmentsBack);
-        }
-        if (part.table.size() >= part.capacity || part.table.groupsThrough(open) > Line.TAGS) {
-            sweep(part);
-            if (isOver(part, SWEPT_LOAD) || part.table.groupsThrough(open) > CROWDED_GROUPS) {
-                rebuild(part);
+    /** Takes in the new segments and lets go of the expired ones. It reads locators, and writes any that are missing. */
+    void update(Live now) {
+        synchronized (updating) {
+            if (now.end() < live.end() || now.first() < live.first()) {
                 return;
             }
-        }
-        part.table.add(hash, open);
-    }
-
-    /** Looks after the next part in turn, so that expiry frees memory and tags without work on all parts at once. */
-    void upkeep() {
-        Part part = parts[upkeepIndex];
-        upkeepIndex = (part.range.lastBucket(depth) + 1) % parts.length;
-        long open = segments.open().number();
-        long live = part.table.groupsThrough(open) - part.table.groupsThrough(segments.firstLive()) + 1;
-        long expired = part.table.groupsThrough(segments.firstLive()) - 1;
-        if (expired >= Math.min(EXPIRED_GROUPS, live) || (part.spilled != null && isSpillExpired(part))) {
-            sweep(part);
-        }
-        boolean sparse = part.spilled == null && part.table.lines() > 4 * MIN_LINES && !isOver(part, part.leastLoad);
-        boolean coarse = part.table.groupBits() > groupBits(segments.firstLive(), open) + 1;
-        if (sparse || coarse || live > CROWDED_GROUPS) {
-            rebuild(part);
+            live = now;
+            for (int at = 0; at < parts.length; ) {
+                if (closed) {
+                    return;
+                }
+                Part part = parts[at];
+                update(part);
+                at = part.range.lastBucket(depth) + 1;
+            }
+            end = now.end();
         }
     }
 
@@ -150,98 +146,151 @@ final class FingerprintTable {
     }
 
     void close() {
-        for (Part part : parts) {
-            if (part != null) {
+        closed = true;
+        synchronized (updating) {
+            for (Part part : parts) {
                 part.table.free();
             }
         }
+    }
+
+    /** Returns {@code count}, or else the place of a hash whose spill file is damaged. */
+    private int trySearch(long[] hashes, int count, Candidates into) {
+        into.clear();
+        synchronized (searching) {
+            for (int i = 0; i < count; i++) {
+                partOf(hashes[i]).table.locate(hashes[i], prefetch, i);
+            }
+            prefetch.read(count);
+            for (int i = 0; i < count; i++) {
+                Part part = partOf(hashes[i]);
+                if (prefetch.hasFingerprint(i) || part.table.hasOverflow()) {
+                    part.table.search(hashes[i], part.end, into, i);
+                }
+                if (part.spilled != null) {
+                    try {
+                        part.spilled.search(hashes[i], part.spillEnd, into, i);
+                    } catch (DamagedFileException damage) {
+                        return i;
+                    }
+                }
+                into.finish(i);
+            }
+        }
+        return count;
     }
 
     private Part partOf(long hash) {
         return parts[HashRange.top(hash, depth)];
     }
 
+    private void update(Part part) {
+        CuckooTable table = part.table;
+        long coming = live.newIds(part.end) >> part.range.depth();
+        long expiredGroups = table.groupsThrough(live.first()) - 1;
+        long liveGroups = table.groupsThrough(live.end()) - Math.max(0, expiredGroups);
+        boolean full = exceeds(table, coming, FULL_LOAD);
+        if (full || expiredGroups >= Math.min(EXPIRED_GROUPS, liveGroups) || isSpillExpired(part)) {
+            sweep(part);
+        }
+        boolean sparse =
+                part.spilled == null && table.lines() > 4 * MIN_LINES && !exceeds(table, coming, PartSize.LEAST_LOAD);
+        boolean coarse = table.groupBits() > groupBits() + 1;
+        if ((full && exceeds(table, coming, SWEPT_LOAD)) || sparse || coarse || liveGroups > CROWDED_GROUPS) {
+            rebuild(part, part.ids() + coming);
+            return;
+        }
+        for (long number = Math.max(part.end, live.first()); number < live.end(); number++) {
+            live.get(number).readIds(part.range, slice);
+            if (exceeds(table, slice.count - slice.moves.size(), FULL_LOAD)) {
+                rebuild(part, part.ids() + Math.max(coming, slice.count));
+                return;
+            }
+            table.touch(slice);
+            synchronized (searching) {
+                table.removeMoved(slice, number, live.first());
+                table.addPresent(slice, number);
+                part.end = number + 1;
+            }
+        }
+    }
+
     private void sweep(Part part) {
-        part.table.removeBefore(segments.firstLive());
-        if (part.spilled != null && isSpillExpired(part)) {
-            part.spilled.deleteSpill();
-            part.spilled = null;
+        synchronized (searching) {
+            part.table.removeBefore(live.first());
+            if (part.spilled != null && isSpillExpired(part)) {
+                part.spilled.deleteSpill();
+                part.spilled = null;
+            }
         }
     }
 
     private boolean isSpillExpired(Part part) {
-        return part.spillEnd <= segments.firstLive();
+        return part.spilled != null && part.spillEnd <= live.first();
     }
 
-    private void rebuild(Part part) {
-        memoryBytes -= part.table.memoryBytes();
+    private void rebuild(Part part, long expectedIds) {
+        replace(part.range, expectedIds, part.table.memoryBytes());
         part.table.free();
         if (part.spilled != null) {
             part.spilled.deleteSpill();
         }
-        build(part.range, part.ids());
     }
 
-    private void build(HashRange range, long expectedIds) {
-        PartSize size = PartSize.of(range, expectedIds, roomyBytes);
-        int lines = size.lines();
-        if (lines > maxPartLines && range.depth() < MAX_DEPTH) {
-            build(range.half(0), expectedIds / 2);
-            build(range.half(1), expectedIds / 2);
-            return;
-        }
-        long open = segments.open().number();
-        boolean fits = memoryBytes + (long) lines * Line.BYTES <= budgetBytes;
-        boolean spill = !fits && lines > 4 * MIN_LINES && segments.firstLive() < open;
-        CuckooTable table = fill(range, lines, segments.firstLive(), spill ? open - 1 : open);
-        if (table.size() > entries(lines, SWEPT_LOAD)) {
-            table.free();
-            build(range, table.size() + table.size() / 8);
-        } else if (spill) {
-            table.spill(store, Formats.spillName(spills++));
-            Part part = new Part(range, fillFromOpen(range, lines / SPILLED_SHARE), size.leastLoad());
-            part.spilled = table;
-            part.spillEnd = open;
-            install(part);
-        } else {
-            install(new Part(range, table, size.leastLoad()));
-        }
-    }
-
-    private CuckooTable fillFromOpen(HashRange range, int leastLines) {
-        long open = segments.open().number();
-        for (int lines = Math.max(MIN_LINES, leastLines); ; lines *= 2) {
-            CuckooTable table = fill(range, lines, open, open);
-            if (table.size() <= entries(lines, FRESH_LOAD)) {
-                return table;
-            }
-            table.free();
-        }
-    }
-
-    /** Stops early once the table is too full to keep. */
-    private CuckooTable fill(HashRange range, int lines, long first, long last) {
-        CuckooTable table = new CuckooTable(range.depth(), lines, groupBits(first, last), first);
+    /** Builds the range anew, and puts it in place of what took {@code freedBytes}. */
+    private void replace(HashRange range, long expectedIds, long freedBytes) {
+        List<Part> built = new ArrayList<>();
         try {
-            for (long segment = first; segment <= last && table.size() <= entries(lines, FULL_LOAD); segment++) {
-                segments.visitIds(segment, range, new Filler(table, segment));
+            long bytes = build(range, expectedIds, memoryBytes - freedBytes, built);
+            synchronized (searching) {
+                built.forEach(this::install);
+                memoryBytes = bytes;
             }
-            return table;
         } catch (RuntimeException failure) {
-            table.free();
+            built.forEach(part -> part.table.free());
             throw failure;
         }
     }
 
-    private record Filler(CuckooTable table, long segment) implements IdVisitor {
-        @Override
-        public void present(long hash) {
-            table.addQuickly(hash, segment);
+    /** Adds one part or more to the list, and returns {@code usedBytes} with their memory. */
+    private long build(HashRange range, long expectedIds, long usedBytes, List<Part> into) {
+        int lines = PartSize.linesFor(range, expectedIds);
+        if (lines > maxPartLines && range.depth() < MAX_DEPTH) {
+            return build(range.half(1), expectedIds / 2, build(range.half(0), expectedIds / 2, usedBytes, into), into);
         }
+        CuckooTable table = new CuckooTable(range.depth(), lines, groupBits(), live.first());
+        long leastIds = fill(table, range);
+        if (leastIds > entries(lines, SWEPT_LOAD)) {
+            table.free();
+            return build(range, leastIds + leastIds / 8, usedBytes, into);
+        }
+        if (usedBytes + table.memoryBytes() <= budgetBytes || lines <= 4 * MIN_LINES) {
+            into.add(new Part(range, table, live.end()));
+        } else {
+            table.spill(store, Formats.spillName(spills++));
+            int freshLines = Math.max(MIN_LINES, lines / SPILLED_SHARE);
+            into.add(new Part(range, new CuckooTable(range.depth(), freshLines, 0, live.end()), live.end()));
+            into.getLast().spilled = table;
+            into.getLast().spillEnd = live.end();
+        }
+        return usedBytes + into.getLast().table.memoryBytes();
+    }
 
-        @Override
-        public void moved(long hash, int segmentsBack) {
-            table.remove(hash, segment - segmentsBack);
+    /** Returns how many ids the range has. If they don't fit it stops early, and there may be more. */
+    private long fill(CuckooTable table, HashRange range) {
+        try {
+            for (long number = live.first(); number < live.end(); number++) {
+                live.get(number).readIds(range, slice);
+                table.removeMoved(slice, number, live.first());
+                if (exceeds(table, slice.count, FULL_LOAD)) {
+                    return (long) table.size() + slice.count;
+                }
+                table.addPresent(slice, number);
+            }
+            return table.size();
+        } catch (RuntimeException failure) {
+            table.free();
+            throw failure;
         }
     }
 
@@ -252,25 +301,23 @@ final class FingerprintTable {
                 doubled[i] = parts[i / 2];
             }
             parts = doubled;
-            upkeepIndex *= 2;
             depth++;
         }
         for (int i = part.range.firstBucket(depth); i <= part.range.lastBucket(depth); i++) {
             parts[i] = part;
         }
-        memoryBytes += part.table.memoryBytes();
     }
 
-    private static int groupBits(long firstSegment, long lastSegment) {
+    private int groupBits() {
         int bits = 0;
-        while ((lastSegment >> bits) - (firstSegment >> bits) >= BUILT_GROUPS) {
+        while ((live.end() >> bits) - (live.first() >> bits) >= BUILT_GROUPS) {
             bits++;
         }
         return bits;
     }
 
-    private static boolean isOver(Part part, double load) {
-        return part.table.size() > entries(part.table.lines(), load);
+    private static boolean exceeds(CuckooTable table, long moreIds, double load) {
+        return table.size() + moreIds > entries(table.lines(), load);
     }
 
     private static int entries(int lines, double load) {

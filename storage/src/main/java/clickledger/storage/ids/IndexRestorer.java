@@ -94,7 +94,7 @@ final class IndexRestorer {
             for (long number = first; number <= last; number++) {
                 rawRows(number).appendTo(index);
                 index.roll();
-                IdCheckpoint written = index.state().write();
+                IdCheckpoint written = index.capture().get();
                 if (wanted.remove(written.files().getLast())) {
                     scratch.publish(written.files().getLast());
                 }

@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import clickledger.core.ids.Decision;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
@@ -117,11 +118,14 @@ final class LocatorFile implements Locator {
         }
     }
 
-    void visitIds(HashRange range, IdVisitor visitor) {
+    void readIds(HashRange range, IdSlice into) {
         int first = range.firstBucket(bucketBits);
         int buckets = range.lastBucket(bucketBits) - first + 1;
         int[] bounds = bounds(first, buckets);
         byte[] entries = readEntries(bounds[0], bounds[buckets]);
+        into.moves.clear();
+        long[] present = LongArrays.grow(into.present, bounds[buckets] - bounds[0], 0);
+        int count = 0;
         int at = 0;
         for (int i = 0; i < buckets; i++) {
             long top = (long) (first + i) << 1 << (Long.SIZE - 1 - bucketBits);
@@ -132,12 +136,14 @@ final class LocatorFile implements Locator {
                     continue;
                 }
                 if (kindOf(entry) <= LATEST_DUPLICATE) {
-                    visitor.present(hash);
+                    present[count++] = hash;
                 } else if (kindOf(entry) == MOVED) {
-                    visitor.moved(hash, valueOf(entry));
+                    into.moves.add(hash | valueOf(entry));
                 }
             }
         }
+        into.present = present;
+        into.count = count;
     }
 
     long memoryBytes() {
@@ -156,18 +162,18 @@ final class LocatorFile implements Locator {
         for (int row = 0; row < marks.count(); row++) {
             long mark = marks.marks()[row];
             int rowKind = RowMarks.kindOf(mark);
-            if (rowKind == RowWriter.VERDICT) {
+            if (rowKind == RowMarks.VERDICT) {
                 continue;
             }
             boolean replaced = RowMarks.isReplaced(mark);
             int bucket = HashRange.top(mark, bucketBits);
             int kind;
-            if (rowKind == RowWriter.CLICK) {
+            if (rowKind == RowMarks.CLICK) {
                 kind = replaced ? REPLACED_CLICK : LATEST_CLICK;
-            } else if (rowKind == RowWriter.DUPLICATE && !replaced) {
+            } else if (rowKind == RowMarks.DUPLICATE && !replaced) {
                 kind = LATEST_DUPLICATE;
             } else {
-                kind = rowKind == RowWriter.DUPLICATE ? SIDE_DUPLICATE : SIDE_INVALID;
+                kind = rowKind == RowMarks.DUPLICATE ? SIDE_DUPLICATE : SIDE_INVALID;
                 bucket += 1 << bucketBits;
             }
             sink.accept(bucket, entry(mark, kind, row, bucketBits));

@@ -11,19 +11,29 @@ final class Prefetch {
     private final MemorySegment[] memories = new MemorySegment[AttemptColumns.CAPACITY];
     private final long[] firstLines = new long[AttemptColumns.CAPACITY];
     private final long[] secondLines = new long[AttemptColumns.CAPACITY];
+    private final int[] fingerprints = new int[AttemptColumns.CAPACITY];
 
-    void set(int index, MemorySegment memory, long firstLine, long secondLine) {
+    /** Written so that the compiler keeps the reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
+    void set(int index, MemorySegment memory, long firstLine, long secondLine, int fingerprint) {
+        fingerprints[index] = fingerprint;
         memories[index] = memory;
         firstLines[index] = firstLine;
         secondLines[index] = secondLine;
     }
 
-    /** The result means nothing. */
-    long read(int count) {
+    void read(int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
             sum += Line.count(memories[i], firstLines[i]) + Line.count(memories[i], secondLines[i]);
         }
-        return sum;
+        touched = sum;
+    }
+
+    boolean hasFingerprint(int index) {
+        return Line.hasFingerprint(memories[index], firstLines[index], fingerprints[index])
+                || Line.hasFingerprint(memories[index], secondLines[index], fingerprints[index]);
     }
 }

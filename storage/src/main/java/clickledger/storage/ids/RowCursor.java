@@ -16,8 +16,18 @@ import clickledger.core.model.Verdict;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows that {@link RowWriter} packed, from the start of a group. */
+/** Reads the rows that release 0.1.0 packed into a {@link RowsFile}. */
 final class RowCursor {
+    // The flags of any row, beside its kind; of an attempt; and of a verdict.
+    private static final int HAS_STAMP = 4;
+
+    private static final int HAS_CLICK_FIELDS = 8;
+    private static final int NUMBERED_SOURCE = 16;
+    private static final int INLINE_SOURCE = 32;
+
+    private static final int RETRACTS = 8;
+    private static final int HAS_EVENT_TIME = 16;
+
     private static final int VERDICT_TEXTS = 4;
 
     private final ByteReader reader;
@@ -42,7 +52,7 @@ final class RowCursor {
             return false;
         }
         flags = reader.readByte();
-        if (has(RowWriter.HAS_STAMP)) {
+        if (has(HAS_STAMP)) {
             stampMs = reader.readUnsigned();
         }
         bodyStart = reader.position();
@@ -52,15 +62,6 @@ final class RowCursor {
             readAttempt();
         }
         return true;
-    }
-
-    RowCursor skip(int rows) {
-        for (int i = 0; i < rows; i++) {
-            if (!next()) {
-                throw new IllegalStateException("a row is missing from its group");
-            }
-        }
-        return this;
     }
 
     /** Visits the rows that are left, of which the next has this position. */
@@ -79,59 +80,8 @@ final class RowCursor {
         }
     }
 
-    long stampMs() {
-        return stampMs;
-    }
-
     boolean isVerdict() {
-        return kind() == RowWriter.VERDICT;
-    }
-
-    Decision decision() {
-        return switch (kind()) {
-            case RowWriter.CLICK -> Decision.CLICK;
-            case RowWriter.DUPLICATE -> Decision.DUPLICATE;
-            default -> Decision.INVALID;
-        };
-    }
-
-    /** Compares the attempt's id with the packed id at {@code offset}, exactly. */
-    boolean hasId(byte[] packed, int offset) {
-        int length = ClickIds.packedLength(packed, offset);
-        return bytes[bodyStart] == packed[offset]
-                && Arrays.equals(bytes, bodyStart, bodyStart + length, packed, offset, offset + length);
-    }
-
-    /** Whether the filter wants this attempt. {@code source} is the filter's, as UTF-8. */
-    boolean matches(ClickFilter filter, byte @Nullable [] source, byte[][] sources) {
-        if (!filter.matchesTime(eventTimeMs) || !filter.matchesAdvertiser(advertiserId) || !filter.matchesAd(adId)) {
-            return false;
-        }
-        if (source == null || has(RowWriter.NUMBERED_SOURCE)) {
-            return source == null || Arrays.equals(source, sources[sourceNumberOrLength]);
-        }
-        return has(RowWriter.INLINE_SOURCE)
-                && Arrays.equals(source, 0, source.length, bytes, sourceEnd - sourceNumberOrLength, sourceEnd);
-    }
-
-    /** The click that this valid attempt is, or repeats. */
-    KnownClick click() {
-        if (kind() == RowWriter.CLICK) {
-            return new KnownClick(advertiserId, adId, eventTimeMs, costMicros, stampMs, stampMs);
-        }
-        ByteReader rest = new ByteReader(bytes, sourceEnd, bytes.length);
-        long clickStampMs = stampMs - rest.readUnsigned();
-        if (!has(RowWriter.HAS_CLICK_FIELDS)) {
-            return new KnownClick(advertiserId, adId, eventTimeMs, costMicros, clickStampMs, stampMs);
-        }
-        rest.readUnsigned();
-        return new KnownClick(
-                rest.readUnsigned(),
-                rest.readUnsigned(),
-                stampMs - rest.readSigned(),
-                rest.readUnsigned(),
-                clickStampMs,
-                stampMs);
+        return kind() == RowMarks.VERDICT;
     }
 
     /** Appends the attempt in the form of {@link AttemptRows}, as it arrived. */
@@ -141,24 +91,16 @@ final class RowCursor {
         into.writeUnsigned(adId);
         into.writeUnsigned(eventTimeMs);
         into.writeUnsigned(costMicros);
-        if (has(RowWriter.NUMBERED_SOURCE)) {
+        if (has(NUMBERED_SOURCE)) {
             byte[] source = sources[sourceNumberOrLength];
             into.writeUnsigned(source.length + 1L);
             into.write(source, 0, source.length);
-        } else if (has(RowWriter.INLINE_SOURCE)) {
+        } else if (has(INLINE_SOURCE)) {
             into.writeUnsigned(sourceNumberOrLength + 1L);
             into.write(bytes, sourceEnd - sourceNumberOrLength, sourceNumberOrLength);
         } else {
             into.writeUnsigned(0);
         }
-    }
-
-    Attempt toAttempt(byte[][] sources) {
-        ByteWriter packed = new ByteWriter(64);
-        copyAttempt(sources, packed);
-        AttemptRows row = new AttemptRows(packed.array(), 0, packed.size());
-        row.next();
-        return row.toAttempt();
     }
 
     Verdict toVerdict() {
@@ -167,8 +109,8 @@ final class RowCursor {
         String clickId = requireNonNull(text(body));
         String reason = text(body);
         String author = requireNonNull(text(body));
-        Long eventTime = has(RowWriter.HAS_EVENT_TIME) ? stampMs - body.readSigned() : null;
-        Verdict.Action action = has(RowWriter.RETRACTS) ? Verdict.Action.RETRACT : Verdict.Action.VOID;
+        Long eventTime = has(HAS_EVENT_TIME) ? stampMs - body.readSigned() : null;
+        Verdict.Action action = has(RETRACTS) ? Verdict.Action.RETRACT : Verdict.Action.VOID;
         return new Verdict(verdictId, clickId, action, reason, eventTime, author);
     }
 
@@ -178,15 +120,15 @@ final class RowCursor {
         adId = reader.readUnsigned();
         eventTimeMs = stampMs - reader.readSigned();
         costMicros = reader.readUnsigned();
-        if (has(RowWriter.NUMBERED_SOURCE | RowWriter.INLINE_SOURCE)) {
+        if (has(NUMBERED_SOURCE | INLINE_SOURCE)) {
             sourceNumberOrLength = (int) reader.readUnsigned();
-            if (has(RowWriter.INLINE_SOURCE)) {
+            if (has(INLINE_SOURCE)) {
                 reader.seek(reader.position() + sourceNumberOrLength);
             }
         }
         sourceEnd = reader.position();
-        if (kind() == RowWriter.DUPLICATE) {
-            for (int numbers = has(RowWriter.HAS_CLICK_FIELDS) ? 6 : 2; numbers > 0; numbers--) {
+        if (kind() == RowMarks.DUPLICATE) {
+            for (int numbers = has(HAS_CLICK_FIELDS) ? 6 : 2; numbers > 0; numbers--) {
                 reader.readUnsigned();
             }
         }
@@ -197,7 +139,7 @@ final class RowCursor {
             int length = Math.max(0, (int) reader.readUnsigned() - 1);
             reader.seek(reader.position() + length);
         }
-        if (has(RowWriter.HAS_EVENT_TIME)) {
+        if (has(HAS_EVENT_TIME)) {
             reader.readUnsigned();
         }
     }
@@ -212,7 +154,7 @@ final class RowCursor {
     }
 
     private int kind() {
-        return flags & RowWriter.KIND_MASK;
+        return RowMarks.kindOf(flags);
     }
 
     private boolean has(int flag) {

@@ -6,14 +6,29 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The locator of a segment in memory. Each of the first {@code count} marks is a row's hash, its {@link RowWriter} kind,
+ * The locator of a segment in memory. Each of the first {@code count} marks is a row's hash, its kind,
  * and whether a later valid attempt in the segment replaced it as its id's latest.
  */
 record RowMarks(long[] marks, int count) implements Locator {
+    static final int INVALID = 0;
+    static final int CLICK = 1;
+    static final int DUPLICATE = 2;
+    static final int VERDICT = 3;
     static final long REPLACED = 4;
 
+    private static final int KIND_MASK = 3;
+
     static int kindOf(long mark) {
-        return (int) mark & RowWriter.KIND_MASK;
+        return (int) mark & KIND_MASK;
+    }
+
+    /** For the mark of an attempt. */
+    static Decision decisionOf(long mark) {
+        return switch (kindOf(mark)) {
+            case CLICK -> Decision.CLICK;
+            case DUPLICATE -> Decision.DUPLICATE;
+            default -> Decision.INVALID;
+        };
     }
 
     static boolean isReplaced(long mark) {
@@ -28,10 +43,8 @@ record RowMarks(long[] marks, int count) implements Locator {
                 continue;
             }
             int kind = kindOf(marks[row]);
-            if (kind == RowWriter.CLICK) {
-                matches.add(new Match(row, Decision.CLICK));
-            } else if (!clicksOnly && kind != RowWriter.VERDICT) {
-                matches.add(new Match(row, kind == RowWriter.INVALID ? Decision.INVALID : Decision.DUPLICATE));
+            if (kind == CLICK || (!clicksOnly && kind != VERDICT)) {
+                matches.add(new Match(row, decisionOf(marks[row])));
             }
         }
         return matches;

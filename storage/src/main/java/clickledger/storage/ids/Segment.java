@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * moves it on; any thread may write or read it, and always finds the same content.
  */
 final class Segment implements RawSegment {
-    static final int NO_ROW = -1;
-
     private final FileStore store;
     private final ArchivedRows archive;
     private final SegmentInfo info;
@@ -28,7 +26,7 @@ final class Segment implements RawSegment {
     private volatile @Nullable SegmentBuffer buffer;
     private volatile @Nullable FileRef locatorRef;
 
-    /** Opened by the loop when it first needs it, and closed when the segment leaves the horizon. */
+    /** Opened when it is first needed, and closed when the segment leaves the horizon. */
     private volatile @Nullable LocatorFile openLocator;
 
     Segment(FileStore store, ArchivedRows archive, SegmentBuffer buffer) {
@@ -74,8 +72,12 @@ final class Segment implements RawSegment {
         return buffer;
     }
 
-    /** The row of the id's latest valid attempt here, by the files, or {@link #NO_ROW}. On the loop only. */
+    /** The row of the id's latest valid attempt here, or {@link RowTable#NO_ROW}. On the loop only. */
     int latestRow(long hash, byte[] id, int idOffset) {
+        SegmentBuffer inMemory = buffer;
+        if (inMemory != null) {
+            return inMemory.latestRow(hash, id, idOffset);
+        }
         LongArrayList rows = new LongArrayList();
         residentLocator().latestRows(hash, rows);
         for (int i = 0; i < rows.size(); i++) {
@@ -83,11 +85,12 @@ final class Segment implements RawSegment {
                 return (int) rows.getLong(i);
             }
         }
-        return NO_ROW;
+        return RowTable.NO_ROW;
     }
 
     long stampAt(int row) {
-        return archived().stampAt(info.firstPosition() + row);
+        BufferedRows inMemory = rows();
+        return inMemory != null ? inMemory.stampAt(row) : archived().stampAt(info.firstPosition() + row);
     }
 
     /**
@@ -110,14 +113,9 @@ final class Segment implements RawSegment {
         return null;
     }
 
-    /** On the loop only. */
-    void visitIds(HashRange range, IdVisitor visitor) {
-        SegmentBuffer inMemory = buffer;
-        if (inMemory != null) {
-            inMemory.visitIds(range, visitor);
-        } else {
-            residentLocator().visitIds(range, visitor);
-        }
+    /** Writes the locator first, if need be. */
+    void readIds(HashRange range, IdSlice into) {
+        residentLocator().readIds(range, into);
     }
 
     Locator locator() {
@@ -128,17 +126,16 @@ final class Segment implements RawSegment {
 
     /** Null once only the archive has them. */
     @Nullable
-    Rows rows() {
+    BufferedRows rows() {
         SegmentBuffer inMemory = buffer;
-        return inMemory == null ? null : inMemory.packedRows();
+        return inMemory == null ? null : inMemory.view();
     }
 
     @Override
     public void scan(Visitor visitor) {
         SegmentBuffer inMemory = buffer;
         if (inMemory != null) {
-            PackedRows rows = inMemory.packedRows();
-            new RowCursor(rows.bytes(), 0, rows.length()).scan(info.firstPosition(), rows.sources(), visitor);
+            inMemory.view().scan(visitor);
         } else {
             archived().scan(visitor);
         }

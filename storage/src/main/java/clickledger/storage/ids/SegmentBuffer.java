@@ -1,148 +1,140 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.Decision;
-import clickledger.core.ids.KnownClick;
+import java.util.stream.IntStream;
+import clickledger.core.clicks.ClickRules;
+import clickledger.core.clicks.ItemStatus;
+import clickledger.core.ids.Repeats;
 import clickledger.core.ids.SegmentInfo;
+import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.Verdict;
+import clickledger.core.model.VerdictRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A segment in memory: the open one, or one that was rolled recently. Once it is rolled it never changes. */
+/**
+ * A segment in memory: the open one, or one that was rolled recently. Once it is rolled its rows never change.
+ *
+ * <p>Appending copies the log's bytes and notes each row's hash, all in sequence. The table of its ids is made only when
+ * somebody asks for one, which a follower never does.
+ */
 final class SegmentBuffer {
     /** Row numbers share a long with a hash. */
     static final int MAX_ROWS = (1 << IdHash.SPARE_BITS) - 2;
 
-    private static final int MIN_SLOT_BITS = 4;
-
     private final long number;
     private final long firstPosition;
-    private final RowWriter rows;
+    private final ByteWriter bytes;
+    private int[] offsets;
     private long[] marks;
-
-    /** For each id, its hash and its latest valid row plus one. Probed linearly from the hash's top bits. */
-    private long[] slots;
-
-    private int slotBits;
-    private int ids;
-
-    /** For each id that came from an earlier segment, its hash and how many segments back that was. */
-    private final LongArrayList moves = new LongArrayList();
-
+    private int rows;
     private int verdicts;
-    private long firstStampMs;
-    private long lastStampMs;
+
+    // The runs of rows that share a stamp.
+    private final IntArrayList runFirstRows = new IntArrayList();
+    private final LongArrayList runStampsMs = new LongArrayList();
+
+    // Each duplicate's row, rising, with its previous attempt as in Repeats, and its origin.
+    private final IntArrayList duplicateRows = new IntArrayList();
+    private final IntArrayList previous = new IntArrayList();
+    private final IntArrayList origins = new IntArrayList();
+
+    /** Each id's latest valid attempt among the first {@link #indexedRows}. On the loop only. */
+    private @Nullable RowTable latest;
+
+    private int indexedRows;
+    private int newIds;
+
+    /** Written so that the compiler keeps the reads that fetch cache lines. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     SegmentBuffer(long number, long firstPosition) {
-        this(number, firstPosition, 0, 0, 0);
+        this(number, firstPosition, 0, 0);
     }
 
-    private SegmentBuffer(long number, long firstPosition, int expectedRows, int expectedIds, int expectedBytes) {
+    private SegmentBuffer(long number, long firstPosition, int expectedRows, int expectedBytes) {
         this.number = number;
         this.firstPosition = firstPosition;
-        rows = new RowWriter(expectedBytes);
-        marks = new long[Math.max(4, expectedRows)];
-        slotBits = MIN_SLOT_BITS;
-        while (isCrowded(expectedIds)) {
-            slotBits++;
-        }
-        slots = new long[1 << slotBits];
+        bytes = new ByteWriter(expectedBytes);
+        offsets = new int[expectedRows];
+        marks = new long[expectedRows];
     }
 
     /** The empty segment after this one, with room for as much again. */
     SegmentBuffer next() {
-        int bytes = rows.sizeBytes();
-        return new SegmentBuffer(number + 1, nextPosition(), rows() + rows() / 16, ids, bytes + bytes / 16);
+        return new SegmentBuffer(number + 1, nextPosition(), rows + rows / 8, bytes.size() + bytes.size() / 8);
     }
 
-    /** Call it before appending these attempts, all of them and in order. */
-    void prepare(AttemptColumns attempts) {
-        rows.numberSources(attempts);
-    }
-
-    /** Reads where the hashes will be looked up, so that their cache misses overlap. The result means nothing. */
-    long touch(long[] hashes, int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += slots[HashRange.top(hashes[i], slotBits)];
+    /** Takes each valid attempt for a click, until {@link #markRepeats} says otherwise. */
+    void appendAttempts(AttemptColumns attempts, IdHash hash, long stampMs) {
+        int count = attempts.size();
+        int first = addRows(count, stampMs);
+        byte[] packed = attempts.array();
+        int shift = bytes.size() - attempts.start(0);
+        bytes.write(packed, attempts.start(0), attempts.end(count - 1) - attempts.start(0));
+        int valid = 0;
+        for (int row = 0; row < count; row++) {
+            boolean isValid = ClickRules.validity(attempts.eventTimeMs(row), stampMs) == ItemStatus.ACCEPTED;
+            offsets[first + row] = attempts.start(row) + shift;
+            marks[first + row] = hash.of(packed, attempts.start(row)) | (isValid ? RowMarks.CLICK : RowMarks.INVALID);
+            valid += isValid ? 1 : 0;
         }
-        return sum;
+        newIds += valid;
     }
 
-    /** The slot that holds the id, or else the free one where it would go. Valid until the next append. */
-    int slotOf(long hash, byte[] id, int idOffset) {
-        int slot = HashRange.top(hash, slotBits);
-        for (long entry = slots[slot]; entry != 0; entry = slots[slot]) {
-            if ((entry & IdHash.MASK) == hash && rows.read(rowOf(entry)).hasId(id, idOffset)) {
-                break;
+    /** Corrects the marks after the entry whose first attempt is {@code firstRow}. */
+    void markRepeats(int firstRow, Repeats repeats) {
+        for (int i = 0; i < repeats.duplicates().length; i++) {
+            int row = firstRow + repeats.duplicates()[i];
+            int earlier = repeats.previous()[i];
+            marks[row] = (marks[row] & IdHash.MASK) | RowMarks.DUPLICATE;
+            if (earlier >= 0) {
+                marks[earlier] |= RowMarks.REPLACED;
             }
-            slot = (slot + 1) & (slots.length - 1);
+            origins.add(earlier >= 0 ? originOf(earlier) : earlier);
+            previous.add(earlier);
+            duplicateRows.add(row);
         }
-        return slot;
+        for (int row : repeats.outlived()) {
+            marks[row] |= RowMarks.REPLACED;
+        }
+        newIds -= repeats.duplicates().length + repeats.outlived().length;
     }
 
-    /** The click of the id in the slot, however long ago its latest attempt was; null if the slot is free. */
-    @Nullable
-    KnownClick clickAt(int slot) {
-        return slots[slot] == 0 ? null : rows.read(rowOf(slots[slot])).click();
+    /** The row of a valid attempt's click, or else minus the number of segments back from which its id came. */
+    int originOf(int row) {
+        return RowMarks.kindOf(marks[row]) == RowMarks.CLICK ? row : origins.getInt(duplicateAt(row));
     }
 
-    /**
-     * @param click the click that a duplicate repeats, and null for any other attempt
-     * @param segmentsBack how far back a duplicate's previous valid attempt lies, and 0 for any other attempt
-     */
-    void appendAttempt(
-            AttemptColumns attempts,
-            int row,
-            long hash,
-            int slot,
-            long stampMs,
-            Decision decision,
-            @Nullable KnownClick click,
-            int segmentsBack) {
-        int index = mark(hash | RowWriter.kindOf(decision), stampMs);
-        rows.attempt(attempts, row, stampMs, decision, click, segmentsBack);
-        if (decision == Decision.INVALID) {
-            return;
-        }
-        if (segmentsBack > 0) {
-            moves.add(hash | segmentsBack);
-        }
-        long previous = slots[slot];
-        slots[slot] = hash | (index + 1);
-        if (previous != 0) {
-            marks[rowOf(previous)] |= RowMarks.REPLACED;
-        } else if (isCrowded(++ids)) {
-            growSlots();
-        }
+    /** How far back a duplicate's previous valid attempt lies. */
+    int segmentsBackOf(int row) {
+        return Math.max(0, -previous.getInt(duplicateAt(row)));
     }
 
     void appendVerdict(Verdict verdict, long stampMs) {
-        mark(RowWriter.VERDICT, stampMs);
-        rows.verdict(verdict, stampMs);
+        int row = addRows(1, stampMs);
+        offsets[row] = bytes.size();
+        marks[row] = RowMarks.VERDICT;
+        VerdictRows.append(bytes, verdict);
         verdicts++;
     }
 
-    void visitIds(HashRange range, IdVisitor visitor) {
-        for (int i = 0; i < moves.size(); i++) {
-            long move = moves.getLong(i);
-            if (range.contains(move)) {
-                visitor.moved(move & IdHash.MASK, (int) (move & ~IdHash.MASK));
-            }
-        }
-        int first = range.firstBucket(slotBits);
-        int last = range.lastBucket(slotBits);
-        // Probing may have pushed an entry past the range's last slot, but not past a free one.
-        for (int slot = first; slot < first + slots.length; slot++) {
-            long entry = slots[slot & (slots.length - 1)];
-            if (entry == 0 && slot >= last) {
-                break;
-            }
-            if (entry != 0 && range.contains(entry)) {
-                visitor.present(entry & IdHash.MASK);
-            }
-        }
+    /** Reads where the hashes will be looked up, so that their cache misses overlap. */
+    void touch(long[] hashes, int count) {
+        touched = index().touch(hashes, 0, count);
+    }
+
+    /** The row of the id's latest valid attempt here, or {@link RowTable#NO_ROW}. On the loop only. */
+    int latestRow(long hash, byte[] id, int idOffset) {
+        return index().get(hash, id, idOffset, bytes.array(), offsets);
+    }
+
+    /** Whether this replica has looked up ids here. */
+    boolean isIndexed() {
+        return latest != null;
     }
 
     long number() {
@@ -150,77 +142,99 @@ final class SegmentBuffer {
     }
 
     int rows() {
-        return rows.rows();
+        return rows;
     }
 
     int sizeBytes() {
-        return rows.sizeBytes();
+        return bytes.size();
     }
 
     /** How many entries the segment adds to the fingerprint table, less those that it takes out. */
     int newIds() {
-        return ids - moves.size();
+        return newIds;
     }
 
     long nextPosition() {
-        return firstPosition + rows();
+        return firstPosition + rows;
     }
 
     long memoryBytes() {
-        return rows.memoryBytes() + (long) Long.BYTES * (marks.length + slots.length + moves.size());
+        return bytes.array().length
+                + (long) Integer.BYTES * (offsets.length + 3L * duplicateRows.size())
+                + (long) Long.BYTES * marks.length
+                + (latest == null ? 0 : latest.memoryBytes());
     }
 
     SegmentInfo info() {
-        return new SegmentInfo(number, firstPosition, rows() - verdicts, verdicts, firstStampMs, lastStampMs);
+        long firstStampMs = rows == 0 ? 0 : runStampsMs.getLong(0);
+        long lastStampMs = rows == 0 ? 0 : runStampsMs.getLong(runStampsMs.size() - 1);
+        return new SegmentInfo(number, firstPosition, rows - verdicts, verdicts, firstStampMs, lastStampMs);
     }
 
-    PackedRows packedRows() {
-        return rows.view();
+    BufferedRows view() {
+        return new BufferedRows(
+                info(),
+                bytes.array(),
+                offsets,
+                marks(),
+                runFirstRows.elements(),
+                runStampsMs.elements(),
+                runFirstRows.size());
     }
 
     RowMarks marks() {
-        return new RowMarks(marks, rows());
+        return new RowMarks(marks, rows);
     }
 
+    /** For each id that came from an earlier segment, its hash and how many segments back that was. */
     long[] moves() {
-        return moves.toLongArray();
+        return IntStream.range(0, previous.size())
+                .filter(i -> previous.getInt(i) < 0)
+                .mapToLong(i -> (marks[duplicateRows.getInt(i)] & IdHash.MASK) | -previous.getInt(i))
+                .toArray();
     }
 
-    private int mark(long mark, long stampMs) {
-        int index = rows();
-        if (index == MAX_ROWS) {
+    private int duplicateAt(int row) {
+        return Arrays.binarySearch(duplicateRows.elements(), 0, duplicateRows.size(), row);
+    }
+
+    private RowTable index() {
+        RowTable table = latest;
+        return table != null && indexedRows == rows ? table : indexNewRows();
+    }
+
+    private RowTable indexNewRows() {
+        RowTable table = latest != null ? latest : new RowTable(marks.length);
+        latest = table;
+        while (indexedRows < rows) {
+            int end = Math.min(rows, indexedRows + AttemptColumns.CAPACITY);
+            touched = table.touch(marks, indexedRows, end);
+            for (int row = indexedRows; row < end; row++) {
+                int kind = RowMarks.kindOf(marks[row]);
+                if (kind == RowMarks.CLICK || kind == RowMarks.DUPLICATE) {
+                    table.put(marks[row] & IdHash.MASK, row, bytes.array(), offsets);
+                }
+            }
+            indexedRows = end;
+        }
+        return table;
+    }
+
+    /** Makes room for the rows, and returns the first. */
+    private int addRows(int count, long stampMs) {
+        if (rows + count > MAX_ROWS) {
             throw new IllegalStateException("segment " + number + " was not rolled when it was full");
         }
-        if (index == marks.length) {
-            marks = Arrays.copyOf(marks, 2 * index);
+        if (rows + count > marks.length) {
+            int capacity = Math.max(rows + count, 2 * marks.length);
+            marks = Arrays.copyOf(marks, capacity);
+            offsets = Arrays.copyOf(offsets, capacity);
         }
-        marks[index] = mark;
-        if (index == 0) {
-            firstStampMs = stampMs;
+        if (rows == 0 || runStampsMs.getLong(runStampsMs.size() - 1) != stampMs) {
+            runFirstRows.add(rows);
+            runStampsMs.add(stampMs);
         }
-        lastStampMs = stampMs;
-        return index;
-    }
-
-    private boolean isCrowded(int entries) {
-        return entries > (5L << slotBits) / 8;
-    }
-
-    private void growSlots() {
-        long[] old = slots;
-        slots = new long[1 << ++slotBits];
-        for (long entry : old) {
-            if (entry != 0) {
-                int slot = HashRange.top(entry, slotBits);
-                while (slots[slot] != 0) {
-                    slot = (slot + 1) & (slots.length - 1);
-                }
-                slots[slot] = entry;
-            }
-        }
-    }
-
-    private static int rowOf(long entry) {
-        return (int) (entry & ~IdHash.MASK) - 1;
+        rows += count;
+        return rows - count;
     }
 }

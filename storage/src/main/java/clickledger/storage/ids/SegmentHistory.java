@@ -26,7 +26,7 @@ final class SegmentHistory implements IdHistory {
     private final List<Segment> rolled;
     private final SegmentInfo openInfo;
     private final RowMarks openMarks;
-    private final PackedRows openRows;
+    private final BufferedRows openRows;
 
     SegmentHistory(IdHash hash, ArchivedRows archive, List<Segment> rolled, SegmentBuffer open) {
         this.hash = hash;
@@ -34,7 +34,7 @@ final class SegmentHistory implements IdHistory {
         this.rolled = rolled;
         openInfo = open.info();
         openMarks = open.marks();
-        openRows = open.packedRows();
+        openRows = open.view();
     }
 
     @Override
@@ -125,7 +125,7 @@ final class SegmentHistory implements IdHistory {
             return attempts;
         }
         SegmentInfo info = info(index);
-        Rows rows = rows(index);
+        BufferedRows rows = rows(index);
         if (rows == null) {
             ArchivedRows.Reader reader = archive.open(info.number());
             for (Match match : matches) {
@@ -134,11 +134,8 @@ final class SegmentHistory implements IdHistory {
             }
             return attempts;
         }
-        byte[][] sources = rows.sources();
         for (Match match : matches) {
-            RowCursor row = rows.read(match.row());
-            attempts.add(new StoredAttempt(
-                    info.firstPosition() + match.row(), row.stampMs(), row.toAttempt(sources), row.decision()));
+            attempts.add(rows.storedAt(match.row()));
         }
         return attempts;
     }
@@ -160,7 +157,7 @@ final class SegmentHistory implements IdHistory {
     }
 
     @Nullable
-    Rows rows(int index) {
+    BufferedRows rows(int index) {
         return index < rolled.size() ? rolled.get(index).rows() : openRows;
     }
 }

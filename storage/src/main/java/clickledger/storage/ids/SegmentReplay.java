@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import clickledger.core.ids.Repeats;
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.clicks.ItemStatus;
 import clickledger.core.ids.Decision;
@@ -39,21 +40,14 @@ final class SegmentReplay implements RawSegment.Visitor {
     }
 
     void appendTo(IdIndex index) {
-        AttemptColumns rows = new AttemptColumns();
         int nextVerdict = 0;
         for (int i = 0; i < runs.size(); i++) {
             Run run = runs.get(i);
             nextVerdict = appendVerdicts(index, nextVerdict, run.position());
             int end = i + 1 < runs.size() ? runs.get(i + 1).offset() : attempts.size();
             index.expire(run.stampMs());
-            for (AttemptRows cursor = new AttemptRows(attempts.array(), run.offset(), end); rows.fill(cursor); ) {
-                index.appendAttempts(rows, run.stampMs(), (row, known) -> {
-                    if (ClickRules.validity(rows.eventTimeMs(row), run.stampMs()) != ItemStatus.ACCEPTED) {
-                        return Decision.INVALID;
-                    }
-                    return known == null ? Decision.CLICK : Decision.DUPLICATE;
-                });
-            }
+            Repeats repeats = index.lookUp(new AttemptRows(attempts.array(), run.offset(), end), run.stampMs()).repeats();
+            index.appendAttempts(new AttemptRows(attempts.array(), run.offset(), end), run.stampMs(), repeats, _ -> {});
         }
         appendVerdicts(index, nextVerdict, Long.MAX_VALUE);
     }

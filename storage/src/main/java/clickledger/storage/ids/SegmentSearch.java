@@ -27,7 +27,7 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
     /** Makes a result of the row at a position, or null if it isn't wanted. */
     private interface Picker<T> {
         @Nullable
-        T pick(long position, RowCursor row);
+        T pick(long position, int row);
     }
 
     private static final int ROWS_A_CALL = 1_000_000;
@@ -81,18 +81,12 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
     }
 
     private Found<StoredAttempt> attempts(ClickFilter filter, Stretch stretch) {
-        Rows rows = history.rows(stretch.index());
+        BufferedRows rows = history.rows(stretch.index());
         if (rows == null) {
             return archivedAttempts(filter, stretch);
         }
-        byte[][] sources = rows.sources();
         byte[] source = filter.source() == null ? null : filter.source().getBytes(UTF_8);
-        return scan(
-                rows,
-                stretch,
-                (position, row) -> row.decision() != Decision.INVALID && row.matches(filter, source, sources)
-                        ? new StoredAttempt(position, row.stampMs(), row.toAttempt(sources), row.decision())
-                        : null);
+        return scan(stretch, (_, row) -> rows.matches(row, filter, source) ? rows.storedAt(row) : null);
     }
 
     private Found<StoredAttempt> archivedAttempts(ClickFilter filter, Stretch stretch) {
@@ -123,25 +117,18 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
     }
 
     private Found<VerdictRow> verdicts(Stretch stretch) {
-        Rows rows = history.rows(stretch.index());
+        BufferedRows rows = history.rows(stretch.index());
         return rows == null
                 ? archive.open(stretch.info().number())
                         .verdicts(stretch.fromPosition(), stretch.endPosition(), stretch.limit())
-                : scan(
-                        rows,
-                        stretch,
-                        (position, row) ->
-                                row.isVerdict() ? new VerdictRow(position, row.stampMs(), row.toVerdict()) : null);
+                : scan(stretch, (position, row) -> rows.isVerdict(row) ? new VerdictRow(position, rows.stampAt(row), rows.verdictAt(row)) : null);
     }
 
-    private static <T> Found<T> scan(Rows rows, Stretch stretch, Picker<T> picker) {
+    private static <T> Found<T> scan(Stretch stretch, Picker<T> picker) {
         List<T> picked = new ArrayList<>();
         long position = stretch.fromPosition();
-        for (RowCursor row = null; position < stretch.endPosition() && picked.size() < stretch.limit(); position++) {
-            if (row == null || !row.next()) {
-                row = rows.read((int) (position - stretch.info().firstPosition()));
-            }
-            T result = picker.pick(position, row);
+        for (; position < stretch.endPosition() && picked.size() < stretch.limit(); position++) {
+            T result = picker.pick(position, (int) (position - stretch.info().firstPosition()));
             if (result != null) {
                 picked.add(result);
             }

@@ -1,5 +1,9 @@
 package clickledger.storage.ids;
 
+import java.util.function.Supplier;
+import java.util.function.Consumer;
+import clickledger.core.ids.Repeats;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.Decision;
@@ -27,28 +31,22 @@ public final class SegmentedIdIndex implements IdIndex {
     /** The largest log entry fits on top of this many rows within {@link SegmentBuffer#MAX_ROWS}. */
     private static final int MAX_SEGMENT_ROWS = 1 << 22;
 
-    private static final int MAX_SEGMENT_BYTES = 48 << 20;
+    private static final int MAX_SEGMENT_BYTES = 64 << 20;
 
-    /** Up to this size the table grows in large steps, and may be three quarters empty. */
-    static final long ROOMY_TABLE_BYTES = 256 << 20;
+    /** Each rolled segment that the table hasn't taken in costs every lookup a probe. */
+    private static final int MAX_UNTABLED = 4;
 
     /** How an index is set up. Tests vary what users can't. */
-    record Settings(int segmentRows, long memoryBudgetBytes, IdHash hash, int maxPartLines, long roomyTableBytes) {}
+    record Settings(int segmentRows, long memoryBudgetBytes, IdHash hash, int maxPartLines) {}
 
     private final int segmentRows;
     private final IdHash hash;
     private final ArchivedRows archive;
     private final Segments segments;
     private final FingerprintTable table;
-    private final long[] hashes = new long[AttemptColumns.CAPACITY];
-    private final LongArrayList candidates = new LongArrayList();
-
-    /** How many segments back {@link #findInRolled} last found an id. */
-    private int foundSegmentsBack;
-
-    /** Written so that the compiler keeps the reads that fetch cache lines. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
+    private final EntryLookup lookup;
+    private final AttemptColumns rows = new AttemptColumns();
+    private @Nullable Format1Size format1Size;
 
     SegmentedIdIndex(Settings settings, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
         this(settings, files, archive, state == null ? IndexState.EMPTY : IndexState.decode(state, files, archive));
@@ -58,14 +56,11 @@ public final class SegmentedIdIndex implements IdIndex {
         this.archive = archive;
         segmentRows = Math.min(settings.segmentRows(), MAX_SEGMENT_ROWS);
         hash = settings.hash();
-        long bufferBudgetBytes = settings.memoryBudgetBytes() / 8;
+        long bufferBudgetBytes = Math.min(settings.memoryBudgetBytes(), Runtime.getRuntime().maxMemory()) / 8;
         segments = new Segments(files, archive, state, bufferBudgetBytes);
         table = new FingerprintTable(
-                segments,
-                files,
-                settings.memoryBudgetBytes() - bufferBudgetBytes,
-                settings.maxPartLines(),
-                settings.roomyTableBytes());
+                segments.live(), files, settings.memoryBudgetBytes() - bufferBudgetBytes, settings.maxPartLines());
+        lookup = new EntryLookup(hash, segments, table);
     }
 
     /**
@@ -94,8 +89,7 @@ public final class SegmentedIdIndex implements IdIndex {
                     spec.segmentRows(),
                     memoryBudgetBytes,
                     new IdHash(spec.hashKey()),
-                    FingerprintTable.DEFAULT_MAX_PART_LINES,
-                    Math.min(ROOMY_TABLE_BYTES, memoryBudgetBytes / 2));
+                    FingerprintTable.DEFAULT_MAX_PART_LINES);
         }
     }
 
@@ -105,16 +99,24 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
-    public void appendAttempts(AttemptColumns rows, long stampMs, Judge judge) {
-        for (int row = 0; row < rows.size(); row++) {
-            hashes[row] = hash.of(rows.array(), rows.start(row));
+    public long openSegment() {
+        return segments.open().number();
+    }
+
+    @Override
+    public Lookup lookUp(AttemptRows attempts, long stampMs) {
+        return lookup.of(attempts, stampMs);
+    }
+
+    @Override
+    public void appendAttempts(AttemptRows attempts, long stampMs, Repeats repeats, Consumer<AttemptColumns> parsed) {
+        SegmentBuffer open = segments.open();
+        int firstRow = open.rows();
+        while (rows.fill(attempts)) {
+            open.appendAttempts(rows, hash, stampMs);
+            parsed.accept(rows);
         }
-        segments.open().prepare(rows);
-        touched = table.touch(hashes, rows.size()) + segments.open().touch(hashes, rows.size());
-        for (int row = 0; row < rows.size(); row++) {
-            append(rows, row, stampMs, judge);
-        }
-        table.upkeep();
+        open.markRepeats(firstRow, repeats);
     }
 
     @Override
@@ -124,11 +126,7 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public @Nullable KnownClick find(String clickId, long stampMs) {
-        byte[] id = ClickIds.pack(clickId);
-        long idHash = hash.of(id, 0);
-        SegmentBuffer open = segments.open();
-        KnownClick inOpen = open.clickAt(open.slotOf(idHash, id, 0));
-        return withinHorizon(inOpen != null ? inOpen : findInRolled(idHash, id, 0), stampMs);
+        return lookUp(new AttemptRows(new byte[0]), stampMs).clickOf(clickId);
     }
 
     @Override
@@ -142,11 +140,21 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
+    public boolean openIsFullInFormat1(long stampMs) {
+        return openRows() >= segmentRows || openBytesInFormat1(stampMs) >= Format1Size.FULL_BYTES;
+    }
+
+    @Override
     public RawSegment roll() {
         if (openRows() == 0) {
             throw new IllegalStateException("an empty segment can't be rolled");
         }
-        return segments.roll();
+        RawSegment rolled = segments.roll();
+        format1Size = null;
+        if (openSegment() - table.end() > MAX_UNTABLED) {
+            table.update(segments.live());
+        }
+        return rolled;
     }
 
     @Override
@@ -157,7 +165,6 @@ public final class SegmentedIdIndex implements IdIndex {
     @Override
     public void expire(long stampMs) {
         segments.expire(stampMs);
-        table.upkeep();
     }
 
     @Override
@@ -165,7 +172,7 @@ public final class SegmentedIdIndex implements IdIndex {
         if (openRows() > 0) {
             throw new IllegalStateException("the open segment must be rolled before a checkpoint");
         }
-        return state()::write;
+        return capture()::get;
     }
 
     @Override
@@ -188,72 +195,24 @@ public final class SegmentedIdIndex implements IdIndex {
         table.close();
     }
 
-    IndexState state() {
-        return segments.state();
+    Supplier<IdCheckpoint> capture() {
+        IndexState state = segments.state();
+        FingerprintTable.Live live = segments.live();
+        return () -> {
+            IdCheckpoint written = state.write();
+            table.update(live);
+            return written;
+        };
+    }
+
+    long openBytesInFormat1(long stampMs) {
+        if (format1Size == null) {
+            format1Size = new Format1Size();
+        }
+        return format1Size.of(segments.open(), id -> find(id, stampMs));
     }
 
     long tableBytes() {
         return table.memoryBytes();
-    }
-
-    private void append(AttemptColumns rows, int row, long stampMs, Judge judge) {
-        SegmentBuffer open = segments.open();
-        long idHash = hashes[row];
-        int slot = open.slotOf(idHash, rows.array(), rows.start(row));
-        KnownClick inOpen = open.clickAt(slot);
-        KnownClick known =
-                withinHorizon(inOpen != null ? inOpen : findInRolled(idHash, rows.array(), rows.start(row)), stampMs);
-        Decision decision = judge.decide(row, known);
-        if (decision == Decision.INVALID) {
-            open.appendAttempt(rows, row, idHash, slot, stampMs, decision, null, 0);
-            return;
-        }
-        if ((decision == Decision.DUPLICATE) != (known != null)) {
-            throw new IllegalStateException("an attempt was judged " + decision + " although its click is " + known);
-        }
-        int segmentsBack = known != null && inOpen == null ? foundSegmentsBack : 0;
-        open.appendAttempt(rows, row, idHash, slot, stampMs, decision, known, segmentsBack);
-        if (inOpen == null) {
-            table.add(idHash, segmentsBack);
-        }
-    }
-
-    private @Nullable KnownClick findInRolled(long idHash, byte[] id, int idOffset) {
-        table.search(idHash, candidates);
-        return candidates.isEmpty() ? null : askCandidates(idHash, id, idOffset);
-    }
-
-    /** Asks the newest first, since only the id's latest valid attempt counts. */
-    private @Nullable KnownClick askCandidates(long idHash, byte[] id, int idOffset) {
-        candidates.unstableSort(null);
-        long asked = -1;
-        for (int i = candidates.size() - 1; i >= 0 && candidates.getLong(i) >= segments.firstLive(); i--) {
-            if (candidates.getLong(i) != asked) {
-                asked = candidates.getLong(i);
-                KnownClick click = clickIn(segments.get(asked), idHash, id, idOffset);
-                if (click != null) {
-                    foundSegmentsBack = (int) (segments.open().number() - asked);
-                    return click;
-                }
-            }
-        }
-        return null;
-    }
-
-    private @Nullable KnownClick clickIn(Segment segment, long idHash, byte[] id, int idOffset) {
-        SegmentBuffer inMemory = segment.buffer();
-        if (inMemory != null) {
-            return inMemory.clickAt(inMemory.slotOf(idHash, id, idOffset));
-        }
-        int row = segment.latestRow(idHash, id, idOffset);
-        if (row == Segment.NO_ROW) {
-            return null;
-        }
-        KnownClick click = segments.clickOf(segment.info().number(), idHash, ClickIds.unpack(id, idOffset));
-        return (click == null ? KnownClick.FORGOTTEN : click).repeatedAt(segment.stampAt(row));
-    }
-
-    private static @Nullable KnownClick withinHorizon(@Nullable KnownClick click, long stampMs) {
-        return click != null && stampMs - click.lastAttemptMs() <= ClickRules.HORIZON_MS ? click : null;
     }
 }

@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's open segment and its rolled ones, and how long each keeps its memory and its files. On the loop only. */
 final class Segments {
+    /** This many rolled segments may wait in memory for their files, whatever the budget. */
     private static final int MAX_UNWRITTEN = 3;
 
+    private static final int MAX_BUFFERED = 8;
+
     /** Most retries come within seconds, so older segments gain little from memory. */
-    private static final int MAX_BUFFERED = 2;
+    private static final long BUFFERED_MS = 10_000;
 
     private final FileStore store;
     private final ArchivedRows archive;
@@ -32,6 +35,7 @@ final class Segments {
     private long firstKept;
     private long firstLive;
     private long firstBuffered;
+    private long nowMs;
 
     /** The first segment of the newest durable checkpoint. Locators before it are deleted. */
     private long firstSaved;
@@ -71,21 +75,18 @@ final class Segments {
         return firstLive;
     }
 
-    /** About how many ids the live segments hold. It is too low if many of them began in expired segments. */
-    long liveIdsEstimate() {
-        long ids = open.newIds();
-        for (long number = firstLive; number < open.number(); number++) {
-            ids += get(number).newIds();
-        }
-        return ids;
+    long firstKept() {
+        return firstKept;
     }
 
-    void visitIds(long number, HashRange range, IdVisitor visitor) {
-        if (number == open.number()) {
-            open.visitIds(range, visitor);
-        } else {
-            get(number).visitIds(range, visitor);
-        }
+    FingerprintTable.Live live() {
+        return new FingerprintTable.Live(firstLive, rolled.subList((int) (firstLive - firstKept), rolled.size()));
+    }
+
+    /** The open segment, or a rolled one while it is in memory. */
+    @Nullable
+    SegmentBuffer buffer(long number) {
+        return number == open.number() ? open : get(number).buffer();
     }
 
     /**
@@ -127,6 +128,7 @@ final class Segments {
     }
 
     void expire(long stampMs) {
+        nowMs = stampMs;
         while (firstLive < open.number() && get(firstLive).info().lastStampMs() < stampMs - ClickRules.HORIZON_MS) {
             get(firstLive++).leaveHorizon();
         }
@@ -164,9 +166,15 @@ final class Segments {
     }
 
     private void dropBuffers() {
-        while (firstBuffered < open.number() && get(firstBuffered).canDropBuffer() && hasTooManyBuffers()) {
+        while (firstBuffered < open.number() && get(firstBuffered).canDropBuffer() && (hasTooManyBuffers() || !isInDemand(get(firstBuffered)))) {
             get(firstBuffered++).dropBuffer();
         }
+    }
+
+    /** Only a replica that looks up ids has a use for rows in memory once they are in files. */
+    private boolean isInDemand(Segment segment) {
+        SegmentBuffer buffer = segment.buffer();
+        return buffer != null && buffer.isIndexed() && nowMs - segment.info().lastStampMs() <= BUFFERED_MS;
     }
 
     private long bufferBytes() {
@@ -179,8 +187,7 @@ final class Segments {
 
     private boolean hasTooManyBuffers() {
         return bufferBytes() > bufferBudgetBytes
-                || open.number() - firstBuffered > MAX_BUFFERED
-                || firstBuffered < firstLive;
+                || open.number() - firstBuffered > MAX_BUFFERED;
     }
 
     private void deleteOrphans(IndexState state) {

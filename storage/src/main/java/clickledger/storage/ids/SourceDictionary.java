@@ -57,11 +57,6 @@ final class SourceDictionary {
         return ABSENT;
     }
 
-    /** The sources so far. Later additions don't disturb the view. */
-    Packed packed() {
-        return new Packed(packed.array(), packed.size());
-    }
-
     /** A dictionary's packed form, in the first {@code length} bytes. */
     record Packed(byte[] bytes, int length) {
         byte[][] unpack() {

@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.clicks.ClickRules;
@@ -13,7 +14,7 @@ import java.util.UUID;
  * have Lanternfield's sizes: 400,000 advertisers, 3 million ads, 20,000 skewed sources and 5% late clicks.
  */
 final class BenchmarkTraffic {
-    static final int BATCH_ROWS = 500;
+    static final int BATCH_ROWS = 5000;
 
     private static final int SOURCES = 20_000;
     private static final int RECENT_IDS = 50_000;
@@ -32,7 +33,7 @@ final class BenchmarkTraffic {
     private final SplittableRandom random = new SplittableRandom(1);
     private final byte[][] sources = new byte[SOURCES][];
     private final ByteWriter rows = new ByteWriter(1 << 16);
-    private final boolean[] retries = new boolean[BATCH_ROWS];
+    private final IntArrayList retries = new IntArrayList();
     private long ids;
     private long stampMs;
 
@@ -46,6 +47,7 @@ final class BenchmarkTraffic {
 
     void nextBatch(boolean oldIdsOnly) {
         rows.truncate(0);
+        retries.clear();
         stampMs = stampOf(ids);
         for (int row = 0; row < BATCH_ROWS; row++) {
             int draw = oldIdsOnly ? 0 : random.nextInt(10_000);
@@ -57,17 +59,19 @@ final class BenchmarkTraffic {
                 long back = draw < 5 ? random.nextLong(reach) : (long) (random.nextExponential() * RECENT_IDS);
                 id = ids - 1 - Math.min(back, reach - 1);
             }
-            retries[row] = reach > 0 && (draw < 300 || shape == Shape.SAME);
+            if (reach > 0 && (draw < 300 || shape == Shape.SAME)) {
+ retries.add(row);
+}
             append(id);
         }
     }
 
-    ByteWriter rows() {
-        return rows;
+    AttemptRows rows() {
+        return new AttemptRows(rows.array(), 0, rows.size());
     }
 
-    boolean isRetry(int row) {
-        return retries[row];
+    int[] retries() {
+        return retries.toIntArray();
     }
 
     long ids() {

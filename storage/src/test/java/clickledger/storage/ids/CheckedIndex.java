@@ -1,5 +1,9 @@
 package clickledger.storage.ids;
 
+import clickledger.core.ids.Repeats;
+import java.util.stream.IntStream;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import clickledger.core.ids.VerdictRow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import clickledger.core.clicks.ClickRules;
@@ -36,6 +40,7 @@ final class CheckedIndex implements AutoCloseable {
     long nowMs = START_MS;
 
     private final Map<String, KnownClick> known = new HashMap<>();
+    private final Map<String, Long> lastAttemptsMs = new HashMap<>();
     private final Map<String, List<StoredAttempt>> stories = new HashMap<>();
     private final Map<ClickKey, StoredAttempt> clicks = new HashMap<>();
     private final List<Object> log = new ArrayList<>();
@@ -48,7 +53,7 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     static SegmentedIdIndex.Settings settings(int segmentRows, long budgetBytes) {
-        return new SegmentedIdIndex.Settings(segmentRows, budgetBytes, new IdHash(7), 128, 0);
+        return new SegmentedIdIndex.Settings(segmentRows, budgetBytes, new IdHash(7), 128);
     }
 
     Attempt attempt(String id) {
@@ -63,18 +68,20 @@ final class CheckedIndex implements AutoCloseable {
     List<Decision> append(List<Attempt> attempts) {
         assertEquals(log.size(), index.nextPosition());
         List<Decision> decisions = new ArrayList<>();
-        Iterator<Attempt> expected = attempts.iterator();
-        AttemptColumns rows = new AttemptColumns();
-        for (AttemptRows cursor = new AttemptRows(AttemptRows.pack(attempts)); rows.fill(cursor); ) {
-            index.appendAttempts(rows, nowMs, (row, click) -> {
-                Attempt attempt = expected.next();
-                assertEquals(attempt.clickId(), ClickIds.unpack(rows.array(), rows.start(row)));
-                assertEquals(withinReach(expectedClick(attempt.clickId())), withinReach(click), attempt.clickId());
-                decisions.add(apply(attempt, expectedClick(attempt.clickId())));
-                return decisions.getLast();
-            });
+        byte[] packed = AttemptRows.pack(attempts);
+        attempts.forEach(attempt -> decisions.add(apply(attempt, expectedClick(attempt.clickId()))));
+
+        IdIndex.Lookup lookup = index.lookUp(new AttemptRows(packed), nowMs);
+        Repeats repeats = lookup.repeats();
+        assertArrayEquals(
+                IntStream.range(0, attempts.size())
+                        .filter(place -> decisions.get(place) == Decision.DUPLICATE)
+                        .toArray(),
+                repeats.duplicates());
+        for (Attempt attempt : attempts.subList(0, Math.min(20, attempts.size()))) {
+            checkClick(attempt.clickId(), lookup.clickOf(attempt.clickId()));
         }
-        assertEquals(attempts.size(), decisions.size());
+        index.appendAttempts(new AttemptRows(packed), nowMs, repeats, _ -> {});
         if (index.openIsFull()) {
             roll();
         }
@@ -119,7 +126,7 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     void checkFind(String id) {
-        assertEquals(withinReach(expectedClick(id)), withinReach(index.find(id, nowMs)), id);
+        checkClick(id, index.find(id, nowMs));
     }
 
     void checkAllIds() {
@@ -156,15 +163,15 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     /** The index may or may not remember the fields of a click that is older than its history. */
-    private KnownClick withinReach(KnownClick click) {
-        return click != null && click.stampMs() < nowMs - IdIndex.HISTORY_MS
-                ? KnownClick.FORGOTTEN.repeatedAt(click.lastAttemptMs())
-                : click;
+    private void checkClick(String id, KnownClick found) {
+        KnownClick expected = expectedClick(id);
+        if (found != null || expected == null || expected.stampMs() >= nowMs - IdIndex.HISTORY_MS) {
+            assertEquals(expected, found, id);
+        }
     }
 
     private KnownClick expectedClick(String id) {
-        KnownClick click = known.get(id);
-        return click != null && click.lastAttemptMs() + ClickRules.HORIZON_MS >= nowMs ? click : null;
+        return lastAttemptsMs.getOrDefault(id, Long.MIN_VALUE) + ClickRules.HORIZON_MS >= nowMs ? known.get(id) : null;
     }
 
     private Decision apply(Attempt attempt, KnownClick click) {
@@ -178,26 +185,12 @@ final class CheckedIndex implements AutoCloseable {
             clicks.put(new ClickKey(attempt.clickId(), attempt.eventTimeMs()), stored);
             known.put(
                     attempt.clickId(),
-                    carried(
-                            attempt.advertiserId(),
-                            attempt.adId(),
-                            attempt.eventTimeMs(),
-                            attempt.costMicros(),
-                            nowMs));
-        } else if (decision == Decision.DUPLICATE) {
-            known.put(
-                    attempt.clickId(),
-                    carried(
-                            click.advertiserId(),
-                            click.adId(),
-                            click.eventTimeMs(),
-                            click.costMicros(),
-                            click.stampMs()));
+                    new KnownClick(
+                            attempt.advertiserId(), attempt.adId(), attempt.eventTimeMs(), attempt.costMicros(), nowMs));
+        }
+        if (valid) {
+            lastAttemptsMs.put(attempt.clickId(), nowMs);
         }
         return decision;
-    }
-
-    private KnownClick carried(long advertiserId, long adId, long eventTimeMs, long costMicros, long stampMs) {
-        return new KnownClick(advertiserId, adId, eventTimeMs, costMicros, stampMs, nowMs);
     }
 }

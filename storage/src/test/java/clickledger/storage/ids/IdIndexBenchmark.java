@@ -1,5 +1,10 @@
 package clickledger.storage.ids;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Callable;
+import clickledger.core.ids.Repeats;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import clickledger.core.archive.ArchivedSegment;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.Decision;
@@ -35,7 +40,7 @@ final class IdIndexBenchmark {
     private static final long HORIZON_IDS = Long.getLong("horizonIds", IDS);
     private static final long BUDGET_BYTES = Long.getLong("budgetMb", 4096) << 20;
     private static final int REPORTS = 4;
-    private static final int REPLAY_BATCHES = 1000;
+    private static final int REPLAY_BATCHES = 100;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final OperatingSystemMXBean PROCESS =
@@ -69,8 +74,8 @@ final class IdIndexBenchmark {
             new BenchmarkTraffic(BenchmarkTraffic.Shape.valueOf(System.getProperty("shape", "UUID")), HORIZON_IDS);
     private SegmentedIdIndex index;
     private Future<IdCheckpoint> writing = CompletableFuture.completedFuture(null);
-    private final AttemptColumns rows = new AttemptColumns();
-    private int judged;
+    private long lookUpNs;
+    private final AtomicLong checkpointNs = new AtomicLong();
 
     private final LongArrayList batchNs = new LongArrayList();
     private long trafficNs;
@@ -122,8 +127,7 @@ final class IdIndexBenchmark {
                 1_000_000,
                 BUDGET_BYTES,
                 new IdHash(1),
-                FingerprintTable.DEFAULT_MAX_PART_LINES,
-                Math.min(SegmentedIdIndex.ROOMY_TABLE_BYTES, BUDGET_BYTES / 2));
+                FingerprintTable.DEFAULT_MAX_PART_LINES);
         return new SegmentedIdIndex(settings, files, archive, state);
     }
 
@@ -132,19 +136,13 @@ final class IdIndexBenchmark {
         traffic.nextBatch(oldIdsOnly);
         trafficNs += THREADS.getCurrentThreadCpuTime() - trafficStartNs;
         long startNs = System.nanoTime();
-        judged = 0;
         index.expire(traffic.stampMs());
-        IdIndex.Judge judge = (row, known) -> {
-            if (traffic.isRetry(judged++) != (known != null)) {
-                throw new AssertionError("wrong answer for " + ClickIds.unpack(rows.array(), rows.start(row)));
-            }
-            return known == null ? Decision.CLICK : Decision.DUPLICATE;
-        };
-        for (AttemptRows cursor = new AttemptRows(
-                        traffic.rows().array(), 0, traffic.rows().size());
-                rows.fill(cursor); ) {
-            index.appendAttempts(rows, traffic.stampMs(), judge);
+        Repeats repeats = index.lookUp(traffic.rows(), traffic.stampMs()).repeats();
+        lookUpNs += System.nanoTime() - startNs;
+        if (!Arrays.equals(repeats.duplicates(), traffic.retries())) {
+            throw new AssertionError("a wrong answer near id " + traffic.ids());
         }
+        index.appendAttempts(traffic.rows(), traffic.stampMs(), repeats, _ -> {});
         if (index.openIsFull()) {
             roll();
         }
@@ -153,11 +151,17 @@ final class IdIndexBenchmark {
 
     private void roll() throws Exception {
         RawSegment rolled = index.roll();
-        writer.execute(() -> archive.keep(rolled));
+        Callable<IdCheckpoint> checkpoint = index.checkpoint();
         if (writing.isDone() && writing.get() != null) {
             index.checkpointSaved(writing.get());
         }
-        writing = writer.submit(index.checkpoint());
+        writing = writer.submit(() -> {
+            long startNs = THREADS.getCurrentThreadCpuTime();
+            IdCheckpoint written = checkpoint.call();
+            checkpointNs.addAndGet(THREADS.getCurrentThreadCpuTime() - startNs);
+            return written;
+        });
+        writer.execute(() -> archive.keep(rolled));
     }
 
     private void report(String phase) {
@@ -165,17 +169,21 @@ final class IdIndexBenchmark {
         double live = Math.min(traffic.ids(), HORIZON_IDS);
         batchNs.unstableSort(null);
         System.out.printf(
-                "%s: %.0f ns CPU an attempt, %.0f ns on the loop; batch p99.9 %.1f ms, max %.0f ms;"
+                "%s: %.0f ns CPU an attempt, of which %.0f to look up, %.0f to append and %.0f for locator and table;"
+ + " batch p99.9 %.1f ms, max %.0f ms;"
                         + " table %.2f B/id, all memory %d MB%n",
                 phase,
                 (PROCESS.getProcessCpuTime() - startCpuNs - trafficNs) / attempts,
-                Arrays.stream(batchNs.toLongArray()).sum() / attempts,
+                lookUpNs / attempts,
+(Arrays.stream(batchNs.toLongArray()).sum() - lookUpNs) / attempts,
+checkpointNs.getAndSet(0) / attempts,
                 batchNs.getLong((int) (batchNs.size() * 0.999)) / 1e6,
                 batchNs.getLong(batchNs.size() - 1) / 1e6,
                 index.tableBytes() / live,
                 index.memoryBytes() >> 20);
         batchNs.clear();
         trafficNs = 0;
+        lookUpNs = 0;
         startCpuNs = PROCESS.getProcessCpuTime();
     }
 

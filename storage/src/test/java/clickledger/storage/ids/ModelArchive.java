@@ -87,7 +87,7 @@ final class ModelArchive implements ArchivedRows {
             Attempt click = attemptAt(position).attempt();
             long stampMs = stampAt(position);
             return new KnownClick(
-                    click.advertiserId(), click.adId(), click.eventTimeMs(), click.costMicros(), stampMs, stampMs);
+                    click.advertiserId(), click.adId(), click.eventTimeMs(), click.costMicros(), stampMs);
         }
 
         @Override

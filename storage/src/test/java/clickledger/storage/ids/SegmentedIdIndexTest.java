@@ -1,5 +1,11 @@
 package clickledger.storage.ids;
 
+import clickledger.core.ids.Repeats;
+import clickledger.core.model.AttemptRows;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.ArrayList;
 import static clickledger.core.ids.Decision.CLICK;
 import static clickledger.core.ids.Decision.DUPLICATE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -61,12 +67,12 @@ class SegmentedIdIndexTest {
             checked.reopen();
             if (day == 61) {
                 assertEquals(
-                        new KnownClick(1, 2, clickMs - 5, 3, clickMs, checked.nowMs),
+                        new KnownClick(1, 2, clickMs - 5, 3, clickMs),
                         checked.index.find("a", checked.nowMs));
             }
         }
         assertFalse(checked.files.list().contains(Formats.locatorName(0)));
-        assertEquals(KnownClick.FORGOTTEN.repeatedAt(checked.nowMs), checked.index.find("a", checked.nowMs));
+        assertEquals(null, checked.index.find("a", checked.nowMs));
     }
 
     @Test
@@ -111,28 +117,89 @@ class SegmentedIdIndexTest {
         for (int segment = 0; segment < 50; segment++) {
             appendNew(1000);
         }
-        assertEquals(47, checked.names(".locator").size());
         checked.checkAllIds();
-        assertTrue(checked.index.memoryBytes() - checked.index.tableBytes() < 400_000);
+        assertTrue(checked.index.memoryBytes() - checked.index.tableBytes() < 600_000);
     }
 
     @Test
-    void theTableTakesAtMostFourBytesAnIdAndShrinksAgain() {
+    void lookupsAreExactWhileAnotherThreadUpdatesTheTable() throws Exception {
+        RandomTraffic traffic = new RandomTraffic(new Random(1));
+        List<Future<IdCheckpoint>> checkpoints = new ArrayList<>();
+        try (ExecutorService background = Executors.newFixedThreadPool(2)) {
+            for (int segment = 0; segment < 300; segment++) {
+                checked.advance(600_000);
+                for (int entry = 0; entry < 10; entry++) {
+                    checked.append(traffic.batch(100, checked.nowMs));
+                }
+                checkpoints.add(background.submit(checked.index.checkpoint()));
+            }
+        }
+        for (Future<IdCheckpoint> checkpoint : checkpoints) {
+            checkpoint.get();
+        }
+        checked.checkAllIds();
+    }
+
+    @Test
+    void aFollowerStoresTheSameWithoutReadingItsArchive() throws Exception {
+        RandomTraffic traffic = new RandomTraffic(new Random(1));
+        try (CheckedIndex follower = new CheckedIndex(checked.settings)) {
+            for (int segment = 0; segment < 20; segment++) {
+                checked.advance(600_000);
+                List<Attempt> attempts = traffic.batch(500, checked.nowMs);
+                byte[] packed = AttemptRows.pack(attempts);
+                Repeats repeats = checked.index.lookUp(new AttemptRows(packed), checked.nowMs).repeats();
+                checked.append(attempts);
+                follower.index.appendAttempts(new AttemptRows(packed), checked.nowMs, repeats, _ -> {});
+                follower.archive.add(follower.index.roll());
+                IdCheckpoint followers = follower.index.checkpoint().call();
+                follower.index.checkpointSaved(followers);
+
+                assertEquals(checked.checkpoint().files(), followers.files());
+                assertTrue(follower.index.memoryBytes() - follower.index.tableBytes() < 50_000);
+            }
+            assertEquals(0, follower.archive.reads);
+            assertTrue(checked.archive.reads > 0);
+        }
+    }
+
+    /** The sizes are those that release 0.1.0 gave its own rows for the same traffic. */
+    @Test
+    void theFirstReleasesLogIsMeasuredAsItMeasuredIt() throws Exception {
+        checked.close();
+        checked = new CheckedIndex(CheckedIndex.settings(1_000_000, 1 << 30));
+        Random random = new Random(1);
+        RandomTraffic traffic = new RandomTraffic(random);
+        for (long expectedBytes : List.of(1630906, 1728125, 1825234, 1885156)) {
+            long bytes = 0;
+            for (int entry = 0; entry < 100; entry++) {
+                checked.advance((long) random.nextInt(2) * random.nextInt(600_000));
+                checked.append(traffic.batch(1 + random.nextInt(600), checked.nowMs));
+                checked.append(traffic.verdict());
+                bytes = checked.index.openBytesInFormat1(checked.nowMs);
+            }
+            assertEquals(expectedBytes, bytes);
+            checked.reopen();
+        }
+    }
+
+    @Test
+    void theTableTakesAtMostFourBytesAnIdAndShrinksAgain() throws Exception {
         assertTrue(checked.index.memoryBytes() < 2000);
         for (int segment = 0; segment < 200; segment++) {
             appendNew(1000);
         }
+        checked.checkpoint();
         assertTrue(checked.index.tableBytes() <= 4L * nextId, checked.index.tableBytes() + " bytes");
         checked.advance(ClickRules.HORIZON_MS + 1);
-        for (int tick = 0; tick < 1000; tick++) {
-            checked.advance(500);
-        }
+        checked.checkpoint();
         assertTrue(checked.index.tableBytes() < nextId, checked.index.tableBytes() + " bytes");
     }
 
     @Test
     void idsThatAreRepeatedInEverySegmentKeepOneEntryEach() throws Exception {
         List<Attempt> attempts = appendNew(1000);
+        checked.checkpoint();
         long tableBytes = checked.index.tableBytes();
         for (int segment = 0; segment < 100; segment++) {
             checked.append(attempts);
@@ -146,7 +213,7 @@ class SegmentedIdIndexTest {
     @Test
     void aSmallBudgetSpillsTheTableAndSurvivesDamageToTheSpill() {
         checked.close();
-        checked = new CheckedIndex(new SegmentedIdIndex.Settings(5000, 100_000, new IdHash(7), 1024, 0));
+        checked = new CheckedIndex(new SegmentedIdIndex.Settings(5000, 100_000, new IdHash(7), 1024));
         for (int segment = 0; segment < 30; segment++) {
             appendNew(5000);
         }

@@ -1,0 +1,42 @@
+package clickledger.core.clicks;
+
+import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptColumns;
+import java.util.function.IntPredicate;
+
+/** Gives an entry's attempts their statuses, a run at a time. As a predicate it tells the latest run's clicks. */
+final class AttemptStatuses implements IntPredicate {
+    private final byte[] run = new byte[AttemptColumns.CAPACITY];
+    private final ByteWriter all = new ByteWriter(64);
+    private int[] duplicates = {};
+    private int nextDuplicate;
+
+    /** Starts an entry, whose duplicates are at these rising places. */
+    void start(int[] duplicatePlaces) {
+        duplicates = duplicatePlaces;
+        nextDuplicate = 0;
+        all.truncate(0);
+    }
+
+    void judge(AttemptColumns rows, long stampMs, Tally tally) {
+        for (int row = 0; row < rows.size(); row++) {
+            ItemStatus validity = ClickRules.validity(rows.eventTimeMs(row), stampMs);
+            run[row] = validity.code();
+            tally.invalid += validity == ItemStatus.ACCEPTED ? 0 : 1;
+        }
+        while (nextDuplicate < duplicates.length && duplicates[nextDuplicate] < all.size() + rows.size()) {
+            run[duplicates[nextDuplicate++] - all.size()] = ItemStatus.DUPLICATE.code();
+            tally.duplicates++;
+        }
+        all.write(run, 0, rows.size());
+    }
+
+    @Override
+    public boolean test(int row) {
+        return run[row] == ItemStatus.ACCEPTED.code();
+    }
+
+    byte[] all() {
+        return all.toArray();
+    }
+}

@@ -1,0 +1,115 @@
+package clickledger.storage.ids;
+
+import clickledger.core.model.ClickIds;
+import java.util.Arrays;
+
+/**
+ * An exact map from ids to rows. It holds only hashes and row numbers, and compares ids where they lie: row {@code r}'s
+ * starts at {@code bytes[offsets[r]]}.
+ */
+final class RowTable {
+    static final int NO_ROW = -1;
+
+    private static final int MIN_SLOT_BITS = 4;
+
+    /** A hash and a row plus one, probed linearly from the hash's top bits. */
+    private long[] slots;
+
+    private int slotBits;
+    private int size;
+
+    RowTable(int expectedIds) {
+        slotBits = bitsFor(expectedIds);
+        slots = new long[1 << slotBits];
+    }
+
+    void clear(int expectedIds) {
+        slotBits = bitsFor(expectedIds);
+        size = 0;
+        if (slots.length < 1 << slotBits) {
+            slots = new long[1 << slotBits];
+        } else {
+            Arrays.fill(slots, 0, 1 << slotBits, 0);
+        }
+    }
+
+    /** Reads where the hashes will be looked up, so that their cache misses overlap. The result means nothing. */
+    long touch(long[] hashes, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += slots[HashRange.top(hashes[i], slotBits)];
+        }
+        return sum;
+    }
+
+    /** The row of the packed id at {@code idOffset}, or {@link #NO_ROW}. */
+    int get(long hash, byte[] id, int idOffset, byte[] bytes, int[] offsets) {
+        return rowOf(slots[slotOf(hash, id, idOffset, bytes, offsets)]);
+    }
+
+    /** Makes the row its id's, and returns the one that was, or {@link #NO_ROW}. */
+    int put(long hash, int row, byte[] bytes, int[] offsets) {
+        int slot = slotOf(hash, bytes, offsets[row], bytes, offsets);
+        int previous = rowOf(slots[slot]);
+        slots[slot] = hash | (row + 1);
+        if (previous == NO_ROW && ++size > capacity(slotBits)) {
+            grow();
+        }
+        return previous;
+    }
+
+    long memoryBytes() {
+        return (long) Long.BYTES * slots.length;
+    }
+
+    private int slotOf(long hash, byte[] id, int idOffset, byte[] bytes, int[] offsets) {
+        int slot = HashRange.top(hash, slotBits);
+        for (long entry = slots[slot]; entry != 0; entry = slots[slot]) {
+            if ((entry & IdHash.MASK) == hash && isSameId(id, idOffset, bytes, offsets[rowOf(entry)])) {
+                break;
+            }
+            slot = nextSlot(slot);
+        }
+        return slot;
+    }
+
+    private static boolean isSameId(byte[] one, int oneAt, byte[] other, int otherAt) {
+        int length = ClickIds.packedLength(one, oneAt);
+        return one[oneAt] == other[otherAt] && Arrays.equals(one, oneAt, oneAt + length, other, otherAt, otherAt + length);
+    }
+
+    private void grow() {
+        long[] old = slots;
+        int used = 1 << slotBits;
+        slots = new long[1 << ++slotBits];
+        for (int i = 0; i < used; i++) {
+            if (old[i] != 0) {
+                int slot = HashRange.top(old[i], slotBits);
+                while (slots[slot] != 0) {
+                    slot = nextSlot(slot);
+                }
+                slots[slot] = old[i];
+            }
+        }
+    }
+
+    private int nextSlot(int slot) {
+        return (slot + 1) & ((1 << slotBits) - 1);
+    }
+
+    private static int bitsFor(int ids) {
+        int bits = MIN_SLOT_BITS;
+        while (capacity(bits) < ids) {
+            bits++;
+        }
+        return bits;
+    }
+
+    private static int capacity(int slotBits) {
+        return 5 << (slotBits - 3);
+    }
+
+    private static int rowOf(long entry) {
+        return (int) (entry & ~IdHash.MASK) - 1;
+    }
+}
