@@ -144,8 +144,8 @@ final class LocalCopies implements ArchivedRows {
         held.headMap(catalog.days().endSegment()).clear();
     }
 
-    /** Whether the segment is listed, and its listed files are here. */
-    boolean holdsListed(long segment) {
+    @Override
+    public boolean holdsListed(long segment) {
         return held.containsKey(segment) || segment < catalog.days().endSegment();
     }
 

@@ -1,6 +1,5 @@
 package clickledger.core.clicks;
 
-import clickledger.core.replica.Done;
 import clickledger.core.archive.Archive;
 import clickledger.core.archive.ArchiveState;
 import clickledger.core.ids.IdCheckpoint;
@@ -9,6 +8,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.verdicts.VerdictStore;

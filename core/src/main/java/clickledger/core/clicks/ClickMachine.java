@@ -1,16 +1,12 @@
 package clickledger.core.clicks;
 
-import java.util.function.Supplier;
-import clickledger.core.ids.Repeats;
 import clickledger.core.clicks.ClickShardStatus.Counters;
-import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
-import clickledger.core.io.ByteWriter;
+import clickledger.core.ids.Repeats;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
@@ -22,8 +18,8 @@ import clickledger.core.verdicts.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +91,9 @@ final class ClickMachine {
         List<Writes.Found> clicks = new ArrayList<>();
         int first = 0;
         for (Writes.VerdictGroup group : groups) {
-            @Nullable Charge[] named = Writes.Found.byIndex(group.found(), group.verdicts().size());
+            @Nullable
+            Charge[] named =
+                    Writes.Found.byIndex(group.found(), group.verdicts().size());
             for (int i = 0; i < named.length; i++) {
                 Charge click = clickOf(group.verdicts().get(i), named[i], lookup, stampMs);
                 if (click != null) {
@@ -214,7 +212,8 @@ final class ClickMachine {
         byte[] codes = new byte[group.size()];
         for (int i = 0; i < codes.length; i++) {
             ids.appendVerdict(group.get(i), stampMs());
-            codes[i] = verdicts.add(group.get(i), stampMs(), takePositions(1), clicks[first + i]).code();
+            codes[i] = verdicts.add(group.get(i), stampMs(), takePositions(1), clicks[first + i])
+                    .code();
         }
         verdicts.commit(stampMs());
         tally.verdicts += codes.length;
@@ -222,7 +221,8 @@ final class ClickMachine {
     }
 
     /** A named click that the leader didn't find is inside the horizon, if anywhere, and so the id's latest. */
-    private static @Nullable Charge clickOf(Verdict verdict, @Nullable Charge named, IdIndex.Lookup lookup, long stampMs) {
+    private static @Nullable Charge clickOf(
+            Verdict verdict, @Nullable Charge named, IdIndex.Lookup lookup, long stampMs) {
         if (verdict.action() != Verdict.Action.VOID) {
             return null;
         }

@@ -52,7 +52,10 @@ final class Leader {
         }
         proposer = leading
                 ? new Proposer(
-                        context, machine, outbox, stale -> lookUp(stale.group().verdicts(), stale.bytes(), stale.answer()))
+                        context,
+                        machine,
+                        outbox,
+                        stale -> lookUp(stale.group().verdicts(), stale.bytes(), stale.answer()))
                 : null;
     }
 

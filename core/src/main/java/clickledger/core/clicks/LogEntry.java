@@ -1,7 +1,7 @@
 package clickledger.core.clicks;
 
-import clickledger.core.io.ByteWriter;
 import clickledger.core.archive.Listing;
+import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Wire;
 import clickledger.core.model.AttemptRows;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package clickledger.core.clicks;
 
-import clickledger.core.model.AttemptRows;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;

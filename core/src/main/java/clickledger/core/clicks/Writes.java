@@ -1,9 +1,9 @@
 package clickledger.core.clicks;
 
-import org.jspecify.annotations.Nullable;
 import clickledger.core.model.Verdict;
 import clickledger.core.verdicts.Charge;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that a leader joined into one log entry. The entry's attempts apply first, and then the verdicts.
@@ -13,7 +13,12 @@ import java.util.List;
  * @param delivered each ledger shard's last committed batch, as far as the leader knows; empty without a tick
  * @param findings absent from an entry of format 1
  */
-record Writes(long stampMs, boolean tick, List<VerdictGroup> verdicts, long[] delivered, @Nullable Findings findings) {
+record Writes(
+        long stampMs,
+        boolean tick,
+        List<VerdictGroup> verdicts,
+        long[] delivered,
+        @Nullable Findings findings) {
 
     /**
      * One request's verdicts, with the old clicks that the leader looked up for them. That search can be long, so it

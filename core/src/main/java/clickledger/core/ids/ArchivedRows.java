@@ -10,6 +10,11 @@ public interface ArchivedRows {
     /** Whether {@link #open} can read the segment from this replica's disk. It reads nothing. For any thread. */
     boolean holds(long segment);
 
+    /** Whether the files that it holds are the listed ones. Until then the archive may ask for the rows again. */
+    default boolean holdsListed(long segment) {
+        return holds(segment);
+    }
+
     /** Writes the segment's files here and now, for rows that can't stay in memory until a copy comes. On the loop. */
     void keep(RawSegment segment);
 

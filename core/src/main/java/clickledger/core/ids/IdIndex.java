@@ -1,15 +1,15 @@
 package clickledger.core.ids;
 
-import java.util.function.Consumer;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

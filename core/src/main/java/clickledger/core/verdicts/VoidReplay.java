@@ -55,8 +55,7 @@ public final class VoidReplay implements VoidChanges {
         Verdict verdict = stored.verdict();
         Long foundMs = stored.foundMs();
         if (verdict.action() == Verdict.Action.VOID) {
-            history.addVoid(
-                    verdict.verdictId(), stored.stampMs(), foundMs == null ? null : clickAt(foundMs), this);
+            history.addVoid(verdict.verdictId(), stored.stampMs(), foundMs == null ? null : clickAt(foundMs), this);
         } else {
             history.addRetraction(verdict.verdictId(), stored.stampMs(), this);
         }

@@ -1,16 +1,16 @@
 package clickledger.storage.ids;
 
-import org.jspecify.annotations.Nullable;
 import clickledger.core.ids.ClickFilter;
 import clickledger.core.ids.Decision;
-import clickledger.core.ids.StoredAttempt;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.ids.SegmentInfo;
+import clickledger.core.ids.StoredAttempt;
 import clickledger.core.io.ByteReader;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that a {@link SegmentBuffer} held at one moment. Rows are only appended, so any thread may read them while
@@ -40,7 +40,8 @@ record BufferedRows(
     }
 
     StoredAttempt storedAt(int row) {
-        return new StoredAttempt(info.firstPosition() + row, stampAt(row), attemptAt(row).toAttempt(), decisionAt(row));
+        return new StoredAttempt(
+                info.firstPosition() + row, stampAt(row), attemptAt(row).toAttempt(), decisionAt(row));
     }
 
     /** Whether the row is a valid attempt that the filter wants. {@code source} is the filter's, as UTF-8. */
@@ -54,7 +55,13 @@ record BufferedRows(
                 && filter.matchesAd(attempt.adId())
                 && (source == null
                         || (attempt.sourceLength() == source.length
-                                && Arrays.equals(source, 0, source.length, bytes, attempt.end() - source.length, attempt.end())));
+                                && Arrays.equals(
+                                        source,
+                                        0,
+                                        source.length,
+                                        bytes,
+                                        attempt.end() - source.length,
+                                        attempt.end())));
     }
 
     private Decision decisionAt(int row) {

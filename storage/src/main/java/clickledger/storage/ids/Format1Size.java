@@ -57,7 +57,12 @@ final class Format1Size {
         VerdictRows.append(
                 numbers,
                 new Verdict(
-                        verdict.verdictId(), verdict.clickId(), verdict.action(), verdict.reason(), ageMs, verdict.author()));
+                        verdict.verdictId(),
+                        verdict.clickId(),
+                        verdict.action(),
+                        verdict.reason(),
+                        ageMs,
+                        verdict.author()));
     }
 
     private void addAttempt(AttemptRows attempt, long stampMs) {

@@ -1,11 +1,11 @@
 package clickledger.storage.ids;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import clickledger.core.ids.Decision;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -3,17 +3,12 @@ package clickledger.storage.ids;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import clickledger.core.ids.ClickFilter;
-import clickledger.core.ids.Decision;
-import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
-import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.Verdict;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows that release 0.1.0 packed into a {@link RowsFile}. */

@@ -75,7 +75,8 @@ final class RowTable {
 
     private static boolean isSameId(byte[] one, int oneAt, byte[] other, int otherAt) {
         int length = ClickIds.packedLength(one, oneAt);
-        return one[oneAt] == other[otherAt] && Arrays.equals(one, oneAt, oneAt + length, other, otherAt, otherAt + length);
+        return one[oneAt] == other[otherAt]
+                && Arrays.equals(one, oneAt, oneAt + length, other, otherAt, otherAt + length);
     }
 
     private void grow() {

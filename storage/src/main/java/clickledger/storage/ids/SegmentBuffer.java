@@ -1,6 +1,5 @@
 package clickledger.storage.ids;
 
-import java.util.stream.IntStream;
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.clicks.ItemStatus;
 import clickledger.core.ids.Repeats;
@@ -12,6 +11,7 @@ import clickledger.core.model.VerdictRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

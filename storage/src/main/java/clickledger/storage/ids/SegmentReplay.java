@@ -1,13 +1,9 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.Repeats;
-import clickledger.core.clicks.ClickRules;
-import clickledger.core.clicks.ItemStatus;
-import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.RawSegment;
+import clickledger.core.ids.Repeats;
 import clickledger.core.io.ByteWriter;
-import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
@@ -46,7 +42,8 @@ final class SegmentReplay implements RawSegment.Visitor {
             nextVerdict = appendVerdicts(index, nextVerdict, run.position());
             int end = i + 1 < runs.size() ? runs.get(i + 1).offset() : attempts.size();
             index.expire(run.stampMs());
-            Repeats repeats = index.lookUp(new AttemptRows(attempts.array(), run.offset(), end), run.stampMs()).repeats();
+            Repeats repeats = index.lookUp(new AttemptRows(attempts.array(), run.offset(), end), run.stampMs())
+                    .repeats();
             index.appendAttempts(new AttemptRows(attempts.array(), run.offset(), end), run.stampMs(), repeats, _ -> {});
         }
         appendVerdicts(index, nextVerdict, Long.MAX_VALUE);

@@ -1,26 +1,22 @@
 package clickledger.storage.ids;
 
-import java.util.function.Supplier;
-import java.util.function.Consumer;
-import clickledger.core.ids.Repeats;
-import clickledger.core.model.AttemptRows;
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdCheckpoint;
 import clickledger.core.ids.IdHistory;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
+import clickledger.core.ids.Repeats;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptColumns;
-import clickledger.core.model.ClickIds;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +52,8 @@ public final class SegmentedIdIndex implements IdIndex {
         this.archive = archive;
         segmentRows = Math.min(settings.segmentRows(), MAX_SEGMENT_ROWS);
         hash = settings.hash();
-        long bufferBudgetBytes = Math.min(settings.memoryBudgetBytes(), Runtime.getRuntime().maxMemory()) / 8;
+        long bufferBudgetBytes =
+                Math.min(settings.memoryBudgetBytes(), Runtime.getRuntime().maxMemory()) / 8;
         segments = new Segments(files, archive, state, bufferBudgetBytes);
         table = new FingerprintTable(
                 segments.live(), files, settings.memoryBudgetBytes() - bufferBudgetBytes, settings.maxPartLines());

@@ -135,7 +135,8 @@ final class Segments {
         dropBuffers();
         long kept = firstKept;
         while (kept < Math.min(firstLive, firstBuffered)
-                && get(kept).info().lastStampMs() < stampMs - IdIndex.HISTORY_MS) {
+                && get(kept).info().lastStampMs() < stampMs - IdIndex.HISTORY_MS
+                && archive.holdsListed(kept)) {
             kept++;
         }
         if (kept > firstKept) {
@@ -166,7 +167,9 @@ final class Segments {
     }
 
     private void dropBuffers() {
-        while (firstBuffered < open.number() && get(firstBuffered).canDropBuffer() && (hasTooManyBuffers() || !isInDemand(get(firstBuffered)))) {
+        while (firstBuffered < open.number()
+                && get(firstBuffered).canDropBuffer()
+                && (hasTooManyBuffers() || !isInDemand(get(firstBuffered)))) {
             get(firstBuffered++).dropBuffer();
         }
     }
@@ -186,8 +189,7 @@ final class Segments {
     }
 
     private boolean hasTooManyBuffers() {
-        return bufferBytes() > bufferBudgetBytes
-                || open.number() - firstBuffered > MAX_BUFFERED;
+        return bufferBytes() > bufferBudgetBytes || open.number() - firstBuffered > MAX_BUFFERED;
     }
 
     private void deleteOrphans(IndexState state) {

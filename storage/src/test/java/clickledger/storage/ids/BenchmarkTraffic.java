@@ -1,11 +1,11 @@
 package clickledger.storage.ids;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.SplittableRandom;
 import java.util.UUID;
 
@@ -60,8 +60,8 @@ final class BenchmarkTraffic {
                 id = ids - 1 - Math.min(back, reach - 1);
             }
             if (reach > 0 && (draw < 300 || shape == Shape.SAME)) {
- retries.add(row);
-}
+                retries.add(row);
+            }
             append(id);
         }
     }

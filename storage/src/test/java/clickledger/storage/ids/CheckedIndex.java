@@ -1,9 +1,6 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.Repeats;
-import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import clickledger.core.ids.VerdictRow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import clickledger.core.clicks.ClickRules;
@@ -14,20 +11,19 @@ import clickledger.core.ids.IdHistory.ClickKey;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
+import clickledger.core.ids.Repeats;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.ids.VerdictRow;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Drives an index beside a model made of hash maps, and fails at the first answer that differs. */
 final class CheckedIndex implements AutoCloseable {
@@ -186,7 +182,11 @@ final class CheckedIndex implements AutoCloseable {
             known.put(
                     attempt.clickId(),
                     new KnownClick(
-                            attempt.advertiserId(), attempt.adId(), attempt.eventTimeMs(), attempt.costMicros(), nowMs));
+                            attempt.advertiserId(),
+                            attempt.adId(),
+                            attempt.eventTimeMs(),
+                            attempt.costMicros(),
+                            nowMs));
         }
         if (valid) {
             lastAttemptsMs.put(attempt.clickId(), nowMs);

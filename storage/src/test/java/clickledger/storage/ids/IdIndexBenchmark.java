@@ -1,20 +1,11 @@
 package clickledger.storage.ids;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Callable;
-import clickledger.core.ids.Repeats;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import clickledger.core.archive.ArchivedSegment;
 import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdCheckpoint;
-import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.RawSegment;
+import clickledger.core.ids.Repeats;
 import clickledger.core.io.FileRef;
-import clickledger.core.model.AttemptColumns;
-import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
@@ -25,11 +16,13 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Fills an index on disk, checks every answer, restarts it and replays old ids. docs/internals/id-index.md has the
@@ -124,10 +117,7 @@ final class IdIndexBenchmark {
 
     private SegmentedIdIndex open(byte[] state) {
         var settings = new SegmentedIdIndex.Settings(
-                1_000_000,
-                BUDGET_BYTES,
-                new IdHash(1),
-                FingerprintTable.DEFAULT_MAX_PART_LINES);
+                1_000_000, BUDGET_BYTES, new IdHash(1), FingerprintTable.DEFAULT_MAX_PART_LINES);
         return new SegmentedIdIndex(settings, files, archive, state);
     }
 
@@ -170,13 +160,13 @@ final class IdIndexBenchmark {
         batchNs.unstableSort(null);
         System.out.printf(
                 "%s: %.0f ns CPU an attempt, of which %.0f to look up, %.0f to append and %.0f for locator and table;"
- + " batch p99.9 %.1f ms, max %.0f ms;"
+                        + " batch p99.9 %.1f ms, max %.0f ms;"
                         + " table %.2f B/id, all memory %d MB%n",
                 phase,
                 (PROCESS.getProcessCpuTime() - startCpuNs - trafficNs) / attempts,
                 lookUpNs / attempts,
-(Arrays.stream(batchNs.toLongArray()).sum() - lookUpNs) / attempts,
-checkpointNs.getAndSet(0) / attempts,
+                (Arrays.stream(batchNs.toLongArray()).sum() - lookUpNs) / attempts,
+                checkpointNs.getAndSet(0) / attempts,
                 batchNs.getLong((int) (batchNs.size() * 0.999)) / 1e6,
                 batchNs.getLong(batchNs.size() - 1) / 1e6,
                 index.tableBytes() / live,

@@ -19,6 +19,8 @@ import java.util.Map;
 
 /** An archive on the heap, filled through {@link RawSegment} as the real one is. */
 final class ModelArchive implements ArchivedRows {
+    int reads;
+
     private final Map<Long, Content> segments = new HashMap<>();
 
     /** Archives the segment, and returns its rows in order. */
@@ -56,6 +58,7 @@ final class ModelArchive implements ArchivedRows {
 
     @Override
     public Reader open(long segment) {
+        reads++;
         if (!holds(segment)) {
             throw new DamagedFileException("archive segment " + segment, "it is missing");
         }
@@ -86,8 +89,7 @@ final class ModelArchive implements ArchivedRows {
         public KnownClick clickAt(long position) {
             Attempt click = attemptAt(position).attempt();
             long stampMs = stampAt(position);
-            return new KnownClick(
-                    click.advertiserId(), click.adId(), click.eventTimeMs(), click.costMicros(), stampMs);
+            return new KnownClick(click.advertiserId(), click.adId(), click.eventTimeMs(), click.costMicros(), stampMs);
         }
 
         @Override
