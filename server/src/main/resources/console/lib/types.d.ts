@@ -292,6 +292,8 @@ declare namespace Api {
     lag_ms: number | null;
     entries: number;
     pending_bytes: number;
+    applied_bytes: number;
+    last_checkpoint_ms: number;
     stored_bytes: number;
   }
   interface HotAd {

@@ -6,8 +6,10 @@ import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.node.CreationOptions;
 import clickledger.cli.node.WarmStart;
+import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.config.SettingText;
 import clickledger.loadgen.run.LoadReport;
+import clickledger.loadgen.traffic.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,7 +136,8 @@ public final class BenchCommand implements Callable<Integer> {
         CompletableFuture<Boolean> measuring = new CompletableFuture<>();
         CompletableFuture<@Nullable Double> recoverySeconds = measuring.thenCompose(_ -> faults.get());
         BenchWatch watch = new BenchWatch(servers, maxDiskBytes(), () -> measuring.complete(true), output);
-        LoadReport report = load.run(address, watch);
+        LoadReport report =
+                load.scenario == Scenario.VIRAL_AD ? runWatchingShards(address, watch) : load.run(address, watch);
         BenchWatch.Usage usage = watch.usage();
         Long offered = report.manualClock() ? null : Math.round(load.peak());
         BenchResult result = BenchResult.of(offered, report, usage, servers.diskBytes(), recoverySeconds.join());
@@ -144,6 +147,15 @@ public final class BenchCommand implements Callable<Integer> {
         }
         output.printJson(result);
         ReportPrinter.requireExact(report);
+    }
+
+    private LoadReport runWatchingShards(ClusterOptions address, BenchWatch watch) throws IOException {
+        try (ClickLedgerClient client = address.client().open()) {
+            ShardWatch shards = new ShardWatch(client, watch);
+            LoadReport report = load.run(address, shards);
+            shards.print(output);
+            return report;
+        }
     }
 
     private long maxDiskBytes() throws IOException {

@@ -35,6 +35,7 @@ final class LoadOptions {
     private static final int READ_CONNECTIONS = 512;
     private static final int SPARE_FILES = 256;
     private static final int REAL_CLOCK_BUFFER_BYTES = 256 << 20;
+    private static final Duration MAX_HISTORY_RUN = Duration.ofMinutes(50);
     private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(3);
 
     @Option(
@@ -68,6 +69,19 @@ final class LoadOptions {
             converter = DurationConverter.class,
             description = "On the real clock, ramp up for this long first.")
     Duration warmUp;
+
+    @Option(
+            names = "--history",
+            paramLabel = "N",
+            description = "On the real clock, end the warm-up with N attempts that fill the last 23 hours (0).")
+    long history;
+
+    @Option(
+            names = "--history-rate",
+            paramLabel = "N",
+            description = "Attempts a second for --history (twice the peak).")
+    @Nullable
+    Double historyRate;
 
     @Option(names = "--seed", paramLabel = "N", description = "From 1 (the lowest that this cluster has not seen).")
     @Nullable
@@ -173,7 +187,14 @@ final class LoadOptions {
         Duration length = duration == null ? chosen.defaultDuration() : duration;
         Mix made = clicksOnly ? mix.mix(peak(), clickShards).withVoided(0) : mix.mix(peak(), clickShards);
         List<Stretch> stretches = new ArrayList<>(manualClock ? List.of() : Scenario.warmUp(peak(), warmUp, made));
+        if (history > 0) {
+            stretches.addAll(Scenario.history(history, historyRate == null ? 2 * peak() : historyRate, peak(), made));
+        }
         stretches.addAll(chosen.stretches(peak(), length, made, clickShards));
+        if (history > 0 && (manualClock || new Schedule(stretches).durationMs() > MAX_HISTORY_RUN.toMillis())) {
+            throw new IllegalArgumentException(
+                    "--history needs the real clock, and a run of at most " + MAX_HISTORY_RUN.toMinutes() + " min");
+        }
         return new LoadPlan(
                 seed,
                 start,

@@ -56,6 +56,9 @@ final class MixOptions {
     Integer idleShard;
 
     Mix mix(double peak, IntSupplier clickShards) {
+        if (maxLateness.compareTo(Mix.Late.LIMIT) > 0) {
+            throw new IllegalArgumentException("--max-lateness must be at most " + Mix.Late.LIMIT.toHours() + " h");
+        }
         return new Mix(
                 viral,
                 huge,

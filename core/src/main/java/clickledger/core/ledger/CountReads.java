@@ -1,6 +1,10 @@
 package clickledger.core.ledger;
 
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.ByteWriter;
 import clickledger.core.replica.Request;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +34,18 @@ public final class CountReads {
     public record Counts(
             long watermarkMs,
             List<Window> windows,
-            @Nullable String nextCursor) {}
+            @Nullable String nextCursor) {
+
+        @JsonValue
+        PackedPage packed() {
+            return new PackedPage(watermarkMs, PackedPage.pack(windows, Window::write), nextCursor, false);
+        }
+
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static Counts of(PackedPage page) {
+            return new Counts(page.watermarkMs(), page.unpack(Window::read), page.nextCursor());
+        }
+    }
 
     /**
      * The figures of one minute, hour or day.
@@ -39,16 +54,53 @@ public final class CountReads {
      * @param watermarkMs that of the newest of those entries
      * @param revised whether any of them has another reason than {@code on_time}
      */
-    public record Window(long startMs, Amounts total, long revision, long watermarkMs, boolean revised) {}
+    public record Window(long startMs, Amounts total, long revision, long watermarkMs, boolean revised) {
+        void write(ByteWriter rows) {
+            rows.writeSigned(startMs);
+            PackedPage.writeAmounts(rows, total);
+            rows.writeSigned(revision);
+            rows.writeSigned(watermarkMs);
+            rows.writeByte(revised ? 1 : 0);
+        }
+
+        static Window read(ByteReader rows) {
+            return new Window(
+                    rows.readSigned(),
+                    PackedPage.readAmounts(rows),
+                    rows.readSigned(),
+                    rows.readSigned(),
+                    rows.readByte() != 0);
+        }
+    }
 
     /** The advertiser's ads, highest cost first. All pages show the same watermark. */
     public record ReadTopAds(
             long advertiserId, TimeRange range, @Nullable Long asOfMs, Page page) implements Request<TopAds> {}
 
     public record TopAds(
-            long watermarkMs, List<AdTotal> ads, @Nullable String nextCursor) {}
+            long watermarkMs, List<AdTotal> ads, @Nullable String nextCursor) {
 
-    public record AdTotal(long adId, Amounts total) {}
+        @JsonValue
+        PackedPage packed() {
+            return new PackedPage(watermarkMs, PackedPage.pack(ads, AdTotal::write), nextCursor, false);
+        }
+
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static TopAds of(PackedPage page) {
+            return new TopAds(page.watermarkMs(), page.unpack(AdTotal::read), page.nextCursor());
+        }
+    }
+
+    public record AdTotal(long adId, Amounts total) {
+        void write(ByteWriter rows) {
+            rows.writeSigned(adId);
+            PackedPage.writeAmounts(rows, total);
+        }
+
+        static AdTotal read(ByteReader rows) {
+            return new AdTotal(rows.readSigned(), PackedPage.readAmounts(rows));
+        }
+    }
 
     /** Asks any ledger shard. */
     public record ReadStatus() implements Request<Status> {}
@@ -59,6 +111,7 @@ public final class CountReads {
      * @param sources how far each click shard's batches are applied; the lowest holds the watermark back
      * @param closedThroughPeriod the last closed period, or the one before the first
      * @param pendingBytes the size of the deltas that wait for the next publish
+     * @param lastCheckpointMs from the log entry of the last checkpoint until it was on disk, its publish included
      */
     public record Status(
             long watermarkMs,
@@ -69,5 +122,6 @@ public final class CountReads {
             long pendingBytes,
             long appliedDeltaBytes,
             int runs,
-            long storedBytes) {}
+            long storedBytes,
+            long lastCheckpointMs) {}
 }

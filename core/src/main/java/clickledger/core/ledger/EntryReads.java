@@ -1,7 +1,10 @@
 package clickledger.core.ledger;
 
 import clickledger.core.replica.Request;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads of the ledger's entries. They are linearizable, and go to a ledger shard's leader. */
@@ -19,7 +22,18 @@ public final class EntryReads {
     public record Entries(
             long watermarkMs,
             List<LedgerEntry> entries,
-            @Nullable String nextCursor) {}
+            @Nullable String nextCursor) {
+
+        @JsonValue
+        PackedPage packed() {
+            return new PackedPage(watermarkMs, PackedPage.pack(entries, LedgerEntry::write), nextCursor, false);
+        }
+
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static Entries of(PackedPage page) {
+            return new Entries(page.watermarkMs(), page.unpack(LedgerEntry::read), page.nextCursor());
+        }
+    }
 
     /**
      * All of a shard's entries, each exactly once and each window's in revision order. A cursor stays good for ever.
@@ -27,7 +41,22 @@ public final class EntryReads {
     public record ReadFeed(Page page) implements Request<Feed> {}
 
     /** {@code caughtUp} says that nothing follows {@code nextCursor} yet. */
-    public record Feed(long watermarkMs, List<LedgerEntry> entries, String nextCursor, boolean caughtUp) {}
+    public record Feed(long watermarkMs, List<LedgerEntry> entries, String nextCursor, boolean caughtUp) {
+
+        @JsonValue
+        PackedPage packed() {
+            return new PackedPage(watermarkMs, PackedPage.pack(entries, LedgerEntry::write), nextCursor, caughtUp);
+        }
+
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static Feed of(PackedPage page) {
+            return new Feed(
+                    page.watermarkMs(),
+                    page.unpack(LedgerEntry::read),
+                    Objects.requireNonNull(page.nextCursor()),
+                    page.caughtUp());
+        }
+    }
 
     /** One revision of a window, or {@code NOT_FOUND}. */
     public record ReadEntry(long advertiserId, long adId, int minute, long revision) implements Request<LedgerEntry> {}

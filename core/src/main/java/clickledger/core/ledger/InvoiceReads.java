@@ -1,6 +1,10 @@
 package clickledger.core.ledger;
 
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.ByteWriter;
 import clickledger.core.replica.Request;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +26,18 @@ public final class InvoiceReads {
     /** The shard's invoices, in order of advertiser and so of number. */
     public record ListInvoices(int period, long firstNumber, Page page) implements Request<Invoices> {}
 
-    public record Invoices(List<Invoice> invoices, @Nullable String nextCursor) {}
+    public record Invoices(List<Invoice> invoices, @Nullable String nextCursor) {
+
+        @JsonValue
+        PackedPage packed() {
+            return new PackedPage(0, PackedPage.pack(invoices, Invoice::write), nextCursor, false);
+        }
+
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static Invoices of(PackedPage page) {
+            return new Invoices(page.unpack(Invoice::read), page.nextCursor());
+        }
+    }
 
     /** The lines of all the shard's invoices, in order of advertiser, ad and service period. */
     public record ListLines(int period, Page page) implements Request<Lines> {
@@ -32,7 +47,18 @@ public final class InvoiceReads {
         }
     }
 
-    public record Lines(List<Line> lines, @Nullable String nextCursor) {}
+    public record Lines(List<Line> lines, @Nullable String nextCursor) {
+
+        @JsonValue
+        PackedPage packed() {
+            return new PackedPage(0, PackedPage.pack(lines, Line::write), nextCursor, false);
+        }
+
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static Lines of(PackedPage page) {
+            return new Lines(page.unpack(Line::read), page.nextCursor());
+        }
+    }
 
     /** What an invoice bills for earlier days, in order of day, reason and ad. */
     public record ReadPriorChanges(int period, long advertiserId, Page page) implements Request<PriorChangeList> {}
@@ -56,8 +82,41 @@ public final class InvoiceReads {
             Amounts total,
             BigInteger amountDue,
             BigInteger roundingMicros,
-            BigInteger priorMicros) {}
+            BigInteger priorMicros) {
+        void write(ByteWriter rows) {
+            rows.writeSigned(number);
+            rows.writeSigned(advertiserId);
+            rows.writeSigned(period);
+            PackedPage.writeAmounts(rows, total);
+            PackedPage.writeMoney(rows, amountDue);
+            PackedPage.writeMoney(rows, roundingMicros);
+            PackedPage.writeMoney(rows, priorMicros);
+        }
+
+        static Invoice read(ByteReader rows) {
+            return new Invoice(
+                    rows.readSigned(),
+                    rows.readSigned(),
+                    (int) rows.readSigned(),
+                    PackedPage.readAmounts(rows),
+                    PackedPage.readMoney(rows),
+                    PackedPage.readMoney(rows),
+                    PackedPage.readMoney(rows));
+        }
+    }
 
     /** What one ad's windows of one service period bill. There is no line whose three figures are all zero. */
-    public record Line(long advertiserId, long adId, int servicePeriod, Amounts total) {}
+    public record Line(long advertiserId, long adId, int servicePeriod, Amounts total) {
+        void write(ByteWriter rows) {
+            rows.writeSigned(advertiserId);
+            rows.writeSigned(adId);
+            rows.writeSigned(servicePeriod);
+            PackedPage.writeAmounts(rows, total);
+        }
+
+        static Line read(ByteReader rows) {
+            return new Line(
+                    rows.readSigned(), rows.readSigned(), (int) rows.readSigned(), PackedPage.readAmounts(rows));
+        }
+    }
 }

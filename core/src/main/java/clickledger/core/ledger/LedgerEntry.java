@@ -1,5 +1,7 @@
 package clickledger.core.ledger;
 
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.ByteWriter;
 import clickledger.core.ledger.store.Row;
 
 /**
@@ -29,5 +31,34 @@ public record LedgerEntry(
     /** Advertiser, ad, the window's minute since 1970, and revision. */
     public String entryId() {
         return advertiserId + "-" + adId + "-" + minute() + "-" + revision;
+    }
+
+    void write(ByteWriter rows) {
+        rows.writeSigned(advertiserId);
+        rows.writeSigned(adId);
+        rows.writeSigned(windowStartMs);
+        rows.writeSigned(revision);
+        rows.writeByte(reason.code());
+        PackedPage.writeAmounts(rows, delta);
+        PackedPage.writeAmounts(rows, total);
+        rows.writeSigned(billingPeriod);
+        rows.writeSigned(publish);
+        rows.writeSigned(watermarkMs);
+        rows.writeSigned(recordedAtMs);
+    }
+
+    static LedgerEntry read(ByteReader rows) {
+        return new LedgerEntry(
+                rows.readSigned(),
+                rows.readSigned(),
+                rows.readSigned(),
+                rows.readSigned(),
+                Reason.ofCode(rows.readByte()),
+                PackedPage.readAmounts(rows),
+                PackedPage.readAmounts(rows),
+                (int) rows.readSigned(),
+                rows.readSigned(),
+                rows.readSigned(),
+                rows.readSigned());
     }
 }

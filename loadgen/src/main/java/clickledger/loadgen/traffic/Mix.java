@@ -21,13 +21,12 @@ public record Mix(double viral, double huge, double voided, Late late, Retries r
     /** This share of the clicks is delayed, evenly between the two bounds. */
     public record Late(double share, Duration least, Duration most) {
         /** With the oldest retry and a slow run, an attempt must still be younger than 24 h. */
-        private static final Duration LIMIT = Duration.ofHours(11);
+        public static final Duration LIMIT = Duration.ofHours(11);
 
         public Late {
             requireShare("late", share);
-            if (least.compareTo(most) > 0 || most.compareTo(LIMIT) > 0) {
-                throw new IllegalArgumentException(
-                        "lateness must be from " + least.toMinutes() + " min to " + LIMIT.toHours() + " h");
+            if (least.compareTo(most) > 0) {
+                throw new IllegalArgumentException("lateness must be at least " + least.toMinutes() + " min");
             }
         }
     }

@@ -26,6 +26,8 @@ public enum Scenario {
 
     private static final long DAY_MS = Duration.ofDays(1).toMillis();
     private static final long WEEK_MS = 7 * DAY_MS;
+    private static final int HISTORY_HOURS = 23;
+    private static final long AFTER_STORM_MS = 50_000;
     private static final int CURVE_POINTS = 288;
     private static final long CURVE_STEP_MS = DAY_MS / CURVE_POINTS;
     private static final int PEAK_STARTS_AT = 20 * CURVE_POINTS / 24;
@@ -96,6 +98,21 @@ public enum Scenario {
         return IntStream.rangeClosed(1, Math.toIntExact(seconds))
                 .mapToObj(second -> new Stretch(WARM_UP, 1000, peak * Math.min(1, second / (0.75 * seconds)), mix))
                 .toList();
+    }
+
+    /**
+     * Part of the warm-up: the last 23 hours in order, as late clicks. Ordinary traffic follows until the ledger's storm
+     * is over. The oldest clicks may be retried, so the whole run must end within the hour.
+     */
+    public static List<Stretch> history(long attempts, double rate, double peak, Mix mix) {
+        long hourMs = Math.max(1, Math.round(attempts / rate * 1000 / HISTORY_HOURS));
+        List<Stretch> stretches = new ArrayList<>();
+        for (int hours = HISTORY_HOURS; hours > 0; hours--) {
+            Mix.Late late = new Mix.Late(1, Duration.ofHours(hours - 1), Duration.ofHours(hours));
+            stretches.add(new Stretch(WARM_UP, hourMs, rate, mix.with(late)));
+        }
+        stretches.add(new Stretch(WARM_UP, AFTER_STORM_MS, peak, mix));
+        return stretches;
     }
 
     private static List<Stretch> dailyCurve(double peak, long durationMs, Mix mix) {

@@ -89,14 +89,23 @@ public record Health(
             @Nullable Integer leader,
             @Nullable LedgerFigures figures) {}
 
-    record LedgerFigures(Instant watermark, @Nullable Long lagMs, long entries, long pendingBytes, long storedBytes) {
+    record LedgerFigures(
+            Instant watermark,
+            @Nullable Long lagMs,
+            long entries,
+            long pendingBytes,
+            long appliedBytes,
+            long storedBytes,
+            long lastCheckpointMs) {
         static LedgerFigures of(CountReads.Status status, @Nullable Long nowMs) {
             return new LedgerFigures(
                     Instant.ofEpochMilli(status.watermarkMs()),
                     nowMs == null ? null : Math.max(0, nowMs - status.watermarkMs()),
                     status.entries(),
                     status.pendingBytes(),
-                    status.storedBytes());
+                    status.appliedDeltaBytes(),
+                    status.storedBytes(),
+                    status.lastCheckpointMs());
         }
     }
 

@@ -136,6 +136,11 @@ final class ClusterMetrics {
         samples.counter("ledger_publishes", "Publishes that had entries.", shard, status.publishes());
         samples.counter("ledger_applied_delta_bytes", "Deltas received.", shard, status.appliedDeltaBytes());
         samples.gauge("ledger_pending_bytes", "Deltas that wait for the next publish.", shard, status.pendingBytes());
+        samples.gauge(
+                "shard_checkpoint_duration_seconds",
+                "How long the latest checkpoint took.",
+                shard,
+                seconds(status.lastCheckpointMs()));
         samples.gauge("ledger_runs", "Files of entries.", shard, status.runs());
         samples.gauge("ledger_stored_bytes", "The size of those files.", shard, status.storedBytes());
     }

@@ -273,7 +273,7 @@ class ReadsTest {
         cluster.on(GetClusterTime.class, (_, _) -> new GetClusterTime.Now(NOW_MS));
         cluster.on(
                 CountReads.ReadStatus.class,
-                (shard, _) -> new CountReads.Status(NOW_MS - shard.index() % 2, List.of(), 0, 0, 0, 0, 0, 0, 0));
+                (shard, _) -> new CountReads.Status(NOW_MS - shard.index() % 2, List.of(), 0, 0, 0, 0, 0, 0, 0, 0));
         JsonNode status = get("/v1/status", "/v1/status").json();
         assertThat(status.get("now").stringValue()).isEqualTo("2027-01-05T12:00:00Z");
         assertThat(status.get("watermark").stringValue()).isEqualTo("2027-01-05T11:59:59.999Z");

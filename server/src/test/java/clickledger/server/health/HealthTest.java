@@ -57,7 +57,7 @@ class HealthTest {
     private static CountReads.Status ledger(long lagMs, long secondSourceLagMs) {
         SourcePosition fresh = new SourcePosition(1, NOW_MS, 0);
         List<SourcePosition> sources = List.of(fresh, new SourcePosition(1, NOW_MS - secondSourceLagMs, 0), fresh);
-        return new CountReads.Status(NOW_MS - lagMs, sources, 0, 0, 0, 0, 0, 0, 0);
+        return new CountReads.Status(NOW_MS - lagMs, sources, 0, 0, 0, 0, 0, 0, 0, 0);
     }
 
     private Health health() {

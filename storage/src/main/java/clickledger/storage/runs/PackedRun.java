@@ -57,14 +57,14 @@ final class PackedRun implements Run {
     public void sum(Selection selection, Grouping grouping, Consumer<Row> into) {
         boolean byAd = grouping == Grouping.BY_AD;
         boolean allAds = selection.adId() == Selection.ALL_ADS;
-        boolean wholeRun = selection.hasPublish(summary.firstPublish()) && selection.hasPublish(summary.lastPublish());
+        boolean wholeRun = hasAllPublishes(selection);
         RowCursor rollUp = file.table(byAd ? AD_HOURS : allAds ? ADVERTISER_MINUTES : AD_MINUTES);
         RowCursor entries = entries();
         int hour = Math.max(selection.firstHour(), Row.hourOf(summary.firstMinute()));
         int lastHour = Math.min(selection.lastHour(), Row.hourOf(summary.lastMinute()));
         while (hour <= lastHour) {
-            boolean mayRollUp = wholeRun && (!byAd || selection.hasWholeHour(hour));
-            if (mayRollUp && sumHour(rollUp, selection, hour, into)) {
+            boolean mayRollUp = wholeRun && (!byAd || selection.hasWholeHour(summary, hour));
+            if (mayRollUp && sumHour(rollUp, byAd ? wholeHour(selection, hour) : selection, hour, into)) {
                 hour++;
                 continue;
             }
@@ -75,6 +75,40 @@ final class PackedRun implements Run {
             }
             hour = Math.max(hour + 1, entries.row().hour);
         }
+    }
+
+    @Override
+    public long roughRowsByAd(Selection selection) {
+        int first = Math.max(selection.firstHour(), Row.hourOf(summary.firstMinute()));
+        int end = Math.min(selection.lastHour(), Row.hourOf(summary.lastMinute())) + 1;
+        int firstWhole = selection.hasWholeHour(summary, first) ? first : first + 1;
+        int endWhole = selection.hasWholeHour(summary, end - 1) ? end : end - 1;
+        if (!hasAllPublishes(selection) || firstWhole >= endWhole) {
+            return roughRows(ENTRIES, selection, first, end) + 1;
+        }
+        return roughRows(ENTRIES, selection, first, firstWhole)
+                + roughRows(AD_HOURS, selection, firstWhole, endWhole)
+                + roughRows(ENTRIES, selection, endWhole, end)
+                + end
+                - first;
+    }
+
+    private long roughRows(int table, Selection selection, int firstHour, int endHour) {
+        KeyIndex pages = new KeyIndex(file.section(table));
+        Row key = new Row();
+        key.setKey(selection.advertiserId(), firstHour, 0, 0);
+        int firstPage = pages.lastBelow(0, key);
+        key.hour = endHour;
+        return (long) (pages.lastBelow(firstPage, key) - firstPage) * TableWriter.PAGE_ROWS;
+    }
+
+    private boolean hasAllPublishes(Selection selection) {
+        return selection.hasPublish(summary.firstPublish()) && selection.hasPublish(summary.lastPublish());
+    }
+
+    /** A sum by ad stands at its hour's first minute, which a selection may lack if the run has nothing there. */
+    private static Selection wholeHour(Selection selection, int hour) {
+        return selection.between(hour * Row.HOUR_MINUTES, (hour + 1) * Row.HOUR_MINUTES);
     }
 
     /** Gives the selected rows of one hour, and says whether the table has that hour at all. */

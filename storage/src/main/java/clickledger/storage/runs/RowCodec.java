@@ -23,6 +23,7 @@ final class RowCodec {
     private static final int ONE_CLICK = 1;
     private static final int CLICKS = 2;
     private static final int ANY_SUM = 3;
+    private static final int ONE_BYTE_VALUES = 128;
 
     private RowCodec() {}
 
@@ -44,13 +45,13 @@ final class RowCodec {
             into.writeUnsigned(row.advertiserId - previous.advertiserId);
         }
         if (key >= NEW_HOUR) {
-            into.writeSigned(row.hour - previous.hour);
+            writeSmall(into, row.hour - previous.hour);
         }
         if (key >= NEW_AD) {
             into.writeSigned(row.adId - previous.adId);
         }
-        into.writeSigned(row.minute - row.hour * Row.HOUR_MINUTES);
-        into.writeSigned(row.publish - previous.publish);
+        writeSmall(into, row.minute - row.hour * Row.HOUR_MINUTES);
+        writeSmall(into, row.publish - previous.publish);
         if (newPeriod != 0) {
             into.writeSigned(row.period - previous.period);
         }
@@ -71,7 +72,7 @@ final class RowCodec {
     private static void writeFigures(ByteWriter into, Row row, int shape) {
         if (shape == ANY_SUM) {
             into.writeSigned(row.clicks);
-            into.writeSigned(row.voided);
+            writeSmall(into, row.voided);
             into.writeSigned(row.costLow);
             // A cost that fits 64 bits has no high part.
             into.writeUnsigned(row.entries << 1 | (row.costFitsLong() ? 0 : 1));
@@ -96,13 +97,13 @@ final class RowCodec {
             row.advertiserId += from.readUnsigned();
         }
         if (key >= NEW_HOUR) {
-            row.hour += (int) from.readSigned();
+            row.hour += (int) readSmall(from);
         }
         if (key >= NEW_AD) {
             row.adId += from.readSigned();
         }
-        row.minute = row.hour * Row.HOUR_MINUTES + (int) from.readSigned();
-        row.publish += from.readSigned();
+        row.minute = row.hour * Row.HOUR_MINUTES + (int) readSmall(from);
+        row.publish += readSmall(from);
         if ((head & NEW_PERIOD) != 0) {
             row.period += (int) from.readSigned();
         }
@@ -113,7 +114,7 @@ final class RowCodec {
     private static void readFigures(ByteReader from, Row row, int shape) {
         if (shape == ANY_SUM) {
             row.clicks = from.readSigned();
-            row.voided = from.readSigned();
+            row.voided = readSmall(from);
             row.costLow = from.readSigned();
             long entriesAndWide = from.readUnsigned();
             row.entries = entriesAndWide >>> 1;
@@ -127,5 +128,24 @@ final class RowCodec {
         row.voided = 0;
         row.costHigh = 0;
         row.entries = 1;
+    }
+
+    /** A signed number that nearly always takes one byte. The branch is predicted, so the next field need not wait. */
+    private static long readSmall(ByteReader from) {
+        int first = from.readByte();
+        if (first < ONE_BYTE_VALUES) {
+            return (first >>> 1) ^ -(first & 1);
+        }
+        from.seek(from.position() - 1);
+        return from.readSigned();
+    }
+
+    private static void writeSmall(ByteWriter into, long value) {
+        long zigzag = (value << 1) ^ (value >> (Long.SIZE - 1));
+        if (Long.compareUnsigned(zigzag, ONE_BYTE_VALUES) < 0) {
+            into.writeByte((int) zigzag);
+        } else {
+            into.writeUnsigned(zigzag);
+        }
     }
 }

@@ -11,6 +11,7 @@ import clickledger.core.ledger.store.Row;
 final class TableWriter {
     private static final int BLOCK_ROWS = 128;
     private static final int PAGE_BLOCKS = 64;
+    static final int PAGE_ROWS = BLOCK_ROWS * PAGE_BLOCKS;
 
     private final CheckedFile.Writer file;
     private final ByteWriter blocks = new ByteWriter(64);
@@ -50,7 +51,7 @@ final class TableWriter {
         if (pageRows > 0) {
             endBlock();
         }
-        if (pageRows == BLOCK_ROWS * PAGE_BLOCKS) {
+        if (pageRows == PAGE_ROWS) {
             endPage();
         }
         if (pageRows == 0) {

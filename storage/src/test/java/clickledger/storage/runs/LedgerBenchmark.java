@@ -15,6 +15,7 @@ import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.storage.disk.DiskFileStore;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -42,6 +43,8 @@ public final class LedgerBenchmark {
     private long batches;
     private long nowMs = START_MS;
     private long shardCpuNs;
+    private int shifts;
+    private int pages;
 
     private enum Traffic {
         SKEWED,
@@ -150,7 +153,6 @@ public final class LedgerBenchmark {
     private void read() {
         TimeRange day = new TimeRange(START_MS, START_MS + 24 * HOUR_MS);
         TimeRange hour = new TimeRange(nowMs - HOUR_MS, nowMs);
-        Page all = Page.first(1440);
         Page ten = Page.first(10);
         time("any ad, last hour", 20_000, () -> countsOf(1 + random.nextInt(ADS), hour));
         time("any ad, day", 20_000, () -> countsOf(1 + random.nextInt(ADS), day));
@@ -158,22 +160,22 @@ public final class LedgerBenchmark {
         time(
                 "advertiser by traffic, day",
                 5000,
-                () -> new ReadCounts(advertiserOf(zipf(ADS)), null, day, Step.MINUTE, null, all));
+                () -> new ReadCounts(advertiserOf(zipf(ADS)), null, day, Step.MINUTE, null, unseenPage()));
         time("top ads by traffic, day", 5000, () -> new ReadTopAds(advertiserOf(zipf(ADS)), day, null, ten));
-        time("viral ad, day", 1000, () -> new ReadCounts(VIRAL, 1L, day, Step.MINUTE, null, all));
+        time("viral ad, day", 1000, () -> new ReadCounts(VIRAL, 1L, day, Step.MINUTE, null, unseenPage()));
         time(
                 "wide: one ad, day",
                 2000,
-                () -> new ReadCounts(WIDE, adOf(1 + random.nextInt(WIDE_ADS)), day, Step.MINUTE, null, all));
-        time("wide: counts, day", 1000, () -> new ReadCounts(WIDE, null, day, Step.MINUTE, null, all));
+                () -> new ReadCounts(WIDE, adOf(1 + random.nextInt(WIDE_ADS)), day, Step.MINUTE, null, unseenPage()));
+        time("wide: counts, day", 1000, () -> new ReadCounts(WIDE, null, day, Step.MINUTE, null, unseenPage()));
+        time("wide: top ads, day, first", 10, () -> afterRestart(new ReadTopAds(WIDE, day, null, ten)));
         time("wide: top ads, day, again", 200, () -> new ReadTopAds(WIDE, day, null, ten));
         time("wide: top ads, day, after a publish", 20, () -> afterPublish(new ReadTopAds(WIDE, day, null, ten)));
         time(
-                "wide: top ads, new whole hours",
+                "wide: top ads, shifted by hours",
                 10,
-                () -> new ReadTopAds(
-                        WIDE, new TimeRange(START_MS - HOUR_MS * (1 + random.nextInt(100_000)), nowMs), null, ten));
-        time("wide: top ads, any 24 h", 10, () -> {
+                () -> new ReadTopAds(WIDE, new TimeRange(START_MS + HOUR_MS * ++shifts, nowMs), null, ten));
+        time("wide: top ads, shifted by minutes", 10, () -> {
             long fromMs = START_MS + random.nextLong(HOUR_MS);
             return new ReadTopAds(WIDE, new TimeRange(fromMs, fromMs + 24 * HOUR_MS), null, ten);
         });
@@ -185,7 +187,19 @@ public final class LedgerBenchmark {
     }
 
     private Request<?> countsOf(long rank, TimeRange range) {
-        return new ReadCounts(advertiserOf(rank), adOf(rank), range, Step.MINUTE, null, Page.first(1440));
+        return new ReadCounts(advertiserOf(rank), adOf(rank), range, Step.MINUTE, null, unseenPage());
+    }
+
+    /** A limit that no recent request had, so that the answer is summed again. */
+    private Page unseenPage() {
+        return Page.first(1440 + pages++ % 5000);
+    }
+
+    private Request<?> afterRestart(Request<?> request) {
+        shard.call(new SaveCheckpoint());
+        shard.loop().run(0);
+        shard.restart();
+        return request;
     }
 
     private Request<?> afterPublish(Request<?> request) {

@@ -2,50 +2,70 @@ package clickledger.core.ledger.read;
 
 import clickledger.core.ledger.CountReads.AdTotal;
 import clickledger.core.ledger.store.AdTotals;
-import clickledger.core.ledger.store.Run;
-import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.replica.Loop;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The selected ads of one advertiser, by cost and then by id. It is immutable. */
 public final class Ranking {
     /** So many places are put in order at once; a page past them orders more. */
     private static final int ORDERED_ADS = 1000;
-    /** To find a run's newer publishes, all its entries are read. Past this size, starting again is quicker. */
-    private static final long MAX_SPLIT_RUN_ENTRIES = 4_000_000;
+    /** Summing more rows than this is shared among threads. */
+    private static final long SHARED_ROWS = 400_000;
 
-    private final long throughPublish;
+    private static final int THREADS = 4;
+
+    private final Selection selection;
     private final AdTotals totals;
     private final int[] top;
 
-    private Ranking(long throughPublish, AdTotals totals) {
-        this.throughPublish = throughPublish;
+    private Ranking(Selection selection, AdTotals totals) {
+        this.selection = selection;
         this.totals = totals;
         top = highest(ORDERED_ADS);
     }
 
-    /** Given an earlier ranking of the same advertiser and time range, it adds only the publishes since. */
-    public static Ranking of(View view, Selection selection, @Nullable Ranking earlier) {
-        Ranking base = earlier != null && earlier.leadsTo(view, selection.throughPublish()) ? earlier : null;
-        AdTotals totals = base == null ? new AdTotals() : new AdTotals(base.totals);
-        Selection missing = base == null ? selection : selection.after(base.throughPublish);
-        for (Run run : view.runs(missing::mayBeIn)) {
-            run.sum(missing, Run.Grouping.BY_AD, totals::add);
-        }
-        totals.settle();
-        return new Ranking(selection.throughPublish(), totals);
+    /** Ranks on the loop's query threads. It starts from one of the same advertiser's rankings if that reads less. */
+    public static CompletableFuture<Ranking> of(View view, Selection selection, List<Ranking> relatives, Loop loop) {
+        return loop.query(() -> sum(RankingPlan.cheapest(view, selection, relatives), loop)
+                        .thenApply(totals -> new Ranking(selection, totals)))
+                .thenCompose(ranking -> ranking);
     }
 
-    private boolean leadsTo(View view, long publish) {
-        if (throughPublish >= publish) {
-            return false;
+    /** This thread takes pieces too, so a small plan needs no other. */
+    private static CompletableFuture<AdTotals> sum(RankingPlan plan, Loop loop) {
+        Queue<RankingPlan.Piece> pieces = new ConcurrentLinkedQueue<>(plan.pieces());
+        List<CompletableFuture<AdTotals>> shares = new ArrayList<>();
+        while (plan.rows() > SHARED_ROWS
+                && shares.size() + 1 < Math.min(THREADS, plan.pieces().size())) {
+            shares.add(loop.query(() -> take(pieces, new AdTotals())));
         }
-        RunSummary next = view.runOf(throughPublish + 1).summary();
-        return next.firstPublish() > throughPublish || next.entries() <= MAX_SPLIT_RUN_ENTRIES;
+        Ranking base = plan.base();
+        CompletableFuture<AdTotals> sum = CompletableFuture.completedFuture(
+                take(pieces, base == null ? new AdTotals() : new AdTotals(base.totals)));
+        for (CompletableFuture<AdTotals> share : shares) {
+            sum = sum.thenCombine(share, AdTotals::addAll);
+        }
+        return sum.thenApply(AdTotals::withoutEmptyAds);
+    }
+
+    private static AdTotals take(Queue<RankingPlan.Piece> pieces, AdTotals totals) {
+        for (RankingPlan.Piece piece = pieces.poll(); piece != null; piece = pieces.poll()) {
+            piece.addTo(totals);
+        }
+        totals.settle();
+        return totals;
+    }
+
+    public Selection selection() {
+        return selection;
     }
 
     public int size() {

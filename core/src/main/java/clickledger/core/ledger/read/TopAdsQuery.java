@@ -12,7 +12,11 @@ import clickledger.core.ledger.store.Selection;
 public record TopAdsQuery(Selection selection, long watermarkMs, long skip, int limit) {
     private static final Cursors CURSORS = new Cursors("ads", 3);
 
-    /** Reads no file unless the request is for an earlier watermark. */
+    /** Whether {@link #of} must search the publishes for an earlier watermark. */
+    public static boolean readsFiles(View view, ReadTopAds request) {
+        return request.page().cursor() == null && request.asOfMs() != null && request.asOfMs() < view.watermarkMs();
+    }
+
     public static TopAdsQuery of(View view, ReadTopAds request) {
         long[] cursor = CURSORS.decode(request.page());
         View.Moment moment =

@@ -38,6 +38,7 @@ final class Books {
 
     private int pendingSums;
     private long drafts;
+    private long lastCheckpointMs;
 
     Books(ReplicaContext context, RunStore store, LedgerLimits limits, PublishPace pace, LedgerCheckpoint state) {
         this.context = context;
@@ -108,6 +109,7 @@ final class Books {
 
     /** Saves the state after the log entry at {@code index}, once all earlier work is done. */
     void checkpoint(long index, Positions.Saved positions) {
+        long startMs = context.loop().elapsedMs();
         publishing.run(() -> {
             List<Chain> chainsThen = List.copyOf(chains.values());
             saving.add(() -> shelf.flush(positions.publishes()).thenCompose(runs -> {
@@ -118,6 +120,7 @@ final class Books {
                         runs,
                         statements.save(positions.closedThrough()));
                 return context.save(new Checkpoint(index, Wire.encode(state), state.files()))
+                        .thenRun(() -> lastCheckpointMs = context.loop().elapsedMs() - startMs)
                         .thenCompose(_ -> shelf.sweep(state.files()));
             }));
         });
@@ -143,6 +146,10 @@ final class Books {
     /** Whether applying must pause. A leader holds batches back well before this, so only a replay gets here. */
     boolean isCongested() {
         return Math.max(publishing.unfinished(), saving.unfinished()) >= 2 * MAX_UNFINISHED_STEPS;
+    }
+
+    long lastCheckpointMs() {
+        return lastCheckpointMs;
     }
 
     Shelf shelf() {

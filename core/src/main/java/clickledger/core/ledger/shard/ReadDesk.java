@@ -22,6 +22,7 @@ final class ReadDesk {
     private final Positions positions;
     private final Books books;
     private final Rankings rankings;
+    private final RecentAnswers recent = new RecentAnswers();
     private CompletableFuture<?> inherited = CompletableFuture.completedFuture(null);
 
     ReadDesk(ReplicaContext context, Positions positions, Books books) {
@@ -33,9 +34,8 @@ final class ReadDesk {
 
     CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
-            case CountReads.ReadCounts read ->
-                query(view -> CountsQuery.read(view, context.spec().calendar(), read));
-            case CountReads.ReadTopAds read -> current().thenCompose(_ -> rankings.read(read));
+            case CountReads.ReadCounts read -> current().thenCompose(_ -> counts(read));
+            case CountReads.ReadTopAds read -> current().thenCompose(_ -> topAds(read));
             case CountReads.ReadStatus _ -> current().thenApply(_ -> status());
             case EntryReads.ReadEntries read -> query(view -> EntryQueries.entries(view, read));
             case EntryReads.ReadFeed read -> query(view -> EntryQueries.feed(view, read.page()));
@@ -72,6 +72,23 @@ final class ReadDesk {
         return context.readBarrier()
                 .thenCompose(passed ->
                         inherited.isDone() ? inherited.thenApply(_ -> passed) : inherited.thenCompose(_ -> current()));
+    }
+
+    private CompletableFuture<CountReads.Counts> counts(CountReads.ReadCounts read) {
+        BillingCalendar calendar = context.spec().calendar();
+        return recent.of(
+                books.shelf().view(),
+                read,
+                () -> books.shelf().read(context.loop()::query, view -> CountsQuery.read(view, calendar, read)),
+                counts -> counts.windows().size());
+    }
+
+    private CompletableFuture<CountReads.TopAds> topAds(CountReads.ReadTopAds read) {
+        return recent.of(
+                books.shelf().view(),
+                read,
+                () -> rankings.read(read),
+                top -> top.ads().size());
     }
 
     private <T> CompletableFuture<T> query(Function<View, T> read) {
@@ -116,6 +133,7 @@ final class ReadDesk {
                 positions.pendingBytes(),
                 positions.appliedBytes(),
                 view.runs().size(),
-                view.runs().stream().mapToLong(run -> run.file().sizeBytes()).sum());
+                view.runs().stream().mapToLong(run -> run.file().sizeBytes()).sum(),
+                books.lastCheckpointMs());
     }
 }

@@ -56,10 +56,14 @@ final class Shelf {
 
     /** Runs a read of the present view with {@code executor}, and keeps the view's files until it ends. */
     <T> CompletableFuture<T> read(Function<Callable<T>, CompletableFuture<T>> executor, Function<View, T> read) {
+        return lend(view -> executor.apply(() -> read.apply(view)));
+    }
+
+    /** Starts a read of the present view, and keeps the view's files until its future completes. */
+    <T> CompletableFuture<T> lend(Function<View, CompletableFuture<T>> read) {
         Lease held = lease;
         held.readers().incrementAndGet();
-        return executor.apply(() -> read.apply(held.view()))
-                .whenComplete((_, _) -> held.readers().decrementAndGet());
+        return read.apply(held.view()).whenComplete((_, _) -> held.readers().decrementAndGet());
     }
 
     void add(Run run, long watermarkMs) {

@@ -8,14 +8,21 @@ import java.util.Arrays;
  * {@link #settle} after adding; from then on it may be read by any number of threads.
  */
 public final class AdTotals {
-    private static final int FIGURES = 4;
+    private static final int CLICKS = 0;
+    private static final int VOIDED = 1;
+    private static final int COST_HIGH = 2;
+    private static final int COST_LOW = 3;
+    private static final int ENTRIES = 4;
+    private static final int FIGURES = 5;
+    private static final int NEAR_ADS = 64;
 
     private final Columns known;
-    /** Ads that the present stretch has brought. */
-    private final Columns added = new Columns(new long[0], new long[0]);
 
-    private final Sum scratch = new Sum();
+    /** Ads that the present stretch has brought. */
+    private final Columns added = new Columns(0);
+
     private long lastAdId;
+
     /** The first known ad that is not below {@link #lastAdId}. */
     private int at;
 
@@ -24,10 +31,9 @@ public final class AdTotals {
         long[] figures;
         int size;
 
-        Columns(long[] adIds, long[] figures) {
-            this.adIds = adIds;
-            this.figures = figures;
-            size = adIds.length;
+        Columns(int capacity) {
+            adIds = new long[capacity];
+            figures = new long[capacity * FIGURES];
         }
 
         void grow(int more) {
@@ -39,17 +45,29 @@ public final class AdTotals {
         }
 
         void read(int ad, Sum into) {
-            into.clicks = figures[ad * FIGURES];
-            into.voided = figures[ad * FIGURES + 1];
-            into.costHigh = figures[ad * FIGURES + 2];
-            into.costLow = figures[ad * FIGURES + 3];
+            into.clicks = figures[ad * FIGURES + CLICKS];
+            into.voided = figures[ad * FIGURES + VOIDED];
+            into.costHigh = figures[ad * FIGURES + COST_HIGH];
+            into.costLow = figures[ad * FIGURES + COST_LOW];
+            into.entries = figures[ad * FIGURES + ENTRIES];
         }
 
-        void write(int ad, Sum from) {
-            figures[ad * FIGURES] = from.clicks;
-            figures[ad * FIGURES + 1] = from.voided;
-            figures[ad * FIGURES + 2] = from.costHigh;
-            figures[ad * FIGURES + 3] = from.costLow;
+        void add(int ad, Sum sum, int sign) {
+            int start = ad * FIGURES;
+            long low = sign * sum.costLow;
+            long high = sign > 0 ? sum.costHigh : ~sum.costHigh + (low == 0 ? 1 : 0);
+            long lowSum = figures[start + COST_LOW] + low;
+            figures[start + CLICKS] += sign * sum.clicks;
+            figures[start + VOIDED] += sign * sum.voided;
+            figures[start + COST_HIGH] += high + (Long.compareUnsigned(lowSum, low) < 0 ? 1 : 0);
+            figures[start + COST_LOW] = lowSum;
+            figures[start + ENTRIES] += sign * sum.entries;
+        }
+
+        void append(long adId) {
+            grow(1);
+            adIds[size - 1] = adId;
+            Arrays.fill(figures, (size - 1) * FIGURES, size * FIGURES, 0);
         }
 
         void copy(int first, int count, Columns into, int to) {
@@ -59,38 +77,76 @@ public final class AdTotals {
     }
 
     public AdTotals() {
-        known = new Columns(new long[0], new long[0]);
+        known = new Columns(0);
     }
 
-    /** Starts from a copy of settled totals. */
+    /** Starts from a copy of settled totals, with room for a few more ads. */
     public AdTotals(AdTotals base) {
-        known = new Columns(
-                Arrays.copyOf(base.known.adIds, base.size()), Arrays.copyOf(base.known.figures, base.size() * FIGURES));
+        known = new Columns(base.size() + base.size() / 16);
+        known.size = base.size();
+        base.known.copy(0, base.size(), known, 0);
     }
 
     public void add(Row row) {
+        add(row, 1);
+    }
+
+    /** With a sign of -1, takes away entries that were added before or will be. */
+    public void add(Row row, int sign) {
         if (row.adId < lastAdId) {
             settle();
         }
         lastAdId = row.adId;
-        while (at < known.size && known.adIds[at] < row.adId) {
-            at++;
-        }
+        at = firstNotBelow(row.adId);
         if (at < known.size && known.adIds[at] == row.adId) {
-            addTo(known, at, row);
-        } else if (added.size > 0 && added.adIds[added.size - 1] == row.adId) {
-            addTo(added, added.size - 1, row);
-        } else {
-            added.grow(1);
-            added.adIds[added.size - 1] = row.adId;
-            added.write(added.size - 1, row);
+            known.add(at, row, sign);
+            return;
         }
+        if (added.size == 0 || added.adIds[added.size - 1] != row.adId) {
+            added.append(row.adId);
+        }
+        added.add(added.size - 1, row, sign);
     }
 
-    private void addTo(Columns columns, int ad, Row row) {
-        columns.read(ad, scratch);
-        scratch.add(row);
-        columns.write(ad, scratch);
+    /** Steps through a dense stretch, and searches in a sparse one. */
+    private int firstNotBelow(long adId) {
+        int near = Math.min(known.size, at + NEAR_ADS);
+        int place = at;
+        while (place < near && known.adIds[place] < adId) {
+            place++;
+        }
+        if (place < near) {
+            return place;
+        }
+        int found = Arrays.binarySearch(known.adIds, place, known.size, adId);
+        return found >= 0 ? found : -found - 1;
+    }
+
+    /** Adds other settled totals, and gives these, settled. */
+    public AdTotals addAll(AdTotals other) {
+        Row row = new Row();
+        for (int ad = 0; ad < other.size(); ad++) {
+            row.adId = other.adId(ad);
+            other.known.read(ad, row);
+            add(row);
+        }
+        settle();
+        return this;
+    }
+
+    /** Drops from settled totals the ads whose entries were all taken away, and gives these totals. */
+    public AdTotals withoutEmptyAds() {
+        int kept = 0;
+        for (int ad = 0; ad < known.size; ad++) {
+            if (known.figures[ad * FIGURES + ENTRIES] != 0) {
+                if (kept < ad) {
+                    known.copy(ad, 1, known, kept);
+                }
+                kept++;
+            }
+        }
+        known.size = kept;
+        return this;
     }
 
     /** Merges the new ads in, from the back, so that each known ad moves once. */
@@ -127,9 +183,10 @@ public final class AdTotals {
     }
 
     public int compareCost(int ad, int other) {
-        int high = Long.compare(known.figures[ad * FIGURES + 2], known.figures[other * FIGURES + 2]);
+        int high = Long.compare(known.figures[ad * FIGURES + COST_HIGH], known.figures[other * FIGURES + COST_HIGH]);
         return high != 0
                 ? high
-                : Long.compareUnsigned(known.figures[ad * FIGURES + 3], known.figures[other * FIGURES + 3]);
+                : Long.compareUnsigned(
+                        known.figures[ad * FIGURES + COST_LOW], known.figures[other * FIGURES + COST_LOW]);
     }
 }

@@ -22,6 +22,9 @@ public interface Run {
     /** Gives rows that add up to the selected entries. They may be roll-ups, right only in the grouping's key. */
     void sum(Selection selection, Grouping grouping, Consumer<Row> into);
 
+    /** About how many rows a sum {@link Grouping#BY_AD} reads, give or take some thousands. It reads none of them. */
+    long roughRowsByAd(Selection selection);
+
     Publish publish(long number);
 
     long watermarkMs(long publish);

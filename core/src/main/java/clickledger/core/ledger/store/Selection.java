@@ -33,6 +33,21 @@ public record Selection(
         return new Selection(advertiserId, adId, fromMinute, endMinute, publish, throughPublish);
     }
 
+    public Selection through(long publish) {
+        return new Selection(advertiserId, adId, fromMinute, endMinute, afterPublish, publish);
+    }
+
+    /** The minutes from the lower of the two to before the higher, in place of this one's. */
+    public Selection between(int minute, int otherMinute) {
+        return new Selection(
+                advertiserId,
+                adId,
+                Math.min(minute, otherMinute),
+                Math.max(minute, otherMinute),
+                afterPublish,
+                throughPublish);
+    }
+
     public boolean hasPublish(long publish) {
         return publish > afterPublish && publish <= throughPublish;
     }
@@ -49,8 +64,10 @@ public record Selection(
         return minute >= fromMinute && minute < endMinute;
     }
 
-    public boolean hasWholeHour(int hour) {
-        return hasMinute(hour * Row.HOUR_MINUTES) && hasMinute((hour + 1) * Row.HOUR_MINUTES - 1);
+    /** Whether it has every entry that the run may have in this hour. */
+    public boolean hasWholeHour(RunSummary run, int hour) {
+        return hasMinute(Math.max(hour * Row.HOUR_MINUTES, run.firstMinute()))
+                && hasMinute(Math.min((hour + 1) * Row.HOUR_MINUTES - 1, run.lastMinute()));
     }
 
     public boolean hasAd(long otherAdId) {

@@ -1,0 +1,65 @@
+package clickledger.core.ledger;
+
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.ByteWriter;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a page of a list travels between nodes. As CBOR, each of its thousands of records would carry its field names and
+ * be rebuilt by reflection, which costs several times as much as finding it.
+ *
+ * @param watermarkMs 0 if the list has none
+ */
+record PackedPage(long watermarkMs, byte[] rows, @Nullable String nextCursor, boolean caughtUp) {
+    private static final int USUAL_ROW_BYTES = 24;
+
+    static <T> byte[] pack(List<T> items, BiConsumer<T, ByteWriter> writer) {
+        ByteWriter rows = new ByteWriter((items.size() + 1) * USUAL_ROW_BYTES);
+        items.forEach(item -> writer.accept(item, rows));
+        return rows.toArray();
+    }
+
+    <T> List<T> unpack(Function<ByteReader, T> reader) {
+        List<T> items = new ArrayList<>();
+        for (ByteReader from = new ByteReader(rows); from.hasMore(); ) {
+            items.add(reader.apply(from));
+        }
+        return items;
+    }
+
+    static void writeAmounts(ByteWriter rows, Amounts amounts) {
+        rows.writeSigned(amounts.clicks());
+        rows.writeSigned(amounts.voided());
+        writeMoney(rows, amounts.costMicros());
+    }
+
+    static Amounts readAmounts(ByteReader rows) {
+        return new Amounts(rows.readSigned(), rows.readSigned(), readMoney(rows));
+    }
+
+    /** The length in bytes and then those, or 0 and a sum that fits 64 bits. */
+    static void writeMoney(ByteWriter rows, BigInteger money) {
+        if (money.bitLength() < Long.SIZE) {
+            rows.writeByte(0);
+            rows.writeSigned(money.longValue());
+        } else {
+            byte[] bytes = money.toByteArray();
+            rows.writeByte(bytes.length);
+            rows.write(bytes, 0, bytes.length);
+        }
+    }
+
+    static BigInteger readMoney(ByteReader rows) {
+        int length = rows.readByte();
+        if (length == 0) {
+            return BigInteger.valueOf(rows.readSigned());
+        }
+        rows.seek(rows.position() + length);
+        return new BigInteger(rows.array(), rows.position() - length, length);
+    }
+}
