@@ -132,7 +132,7 @@ final class RowCodec {
 
     /** A signed number that nearly always takes one byte. The branch is predicted, so the next field need not wait. */
     private static long readSmall(ByteReader from) {
-        int first = from.readByte();
+        long first = from.readByte();
         if (first < ONE_BYTE_VALUES) {
             return (first >>> 1) ^ -(first & 1);
         }
