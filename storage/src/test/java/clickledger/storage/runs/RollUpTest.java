@@ -47,7 +47,7 @@ class RollUpTest {
             }
             // So is a range that slides, grows or shrinks, and an earlier watermark.
             long fromMs = (FIRST_MINUTE + 110 + publish % 7 * 9) * 60_000L;
-            TimeRange sliding = new TimeRange(fromMs, fromMs + (70 + publish % 3 * 20) * 60_000);
+            TimeRange sliding = new TimeRange(fromMs, fromMs + (70 + publish % 3 * 20) * 60_000L);
             new ReadChecks(shard, model, 17, sliding, 1500).topAds(publish % 4 == 0 ? START_MS + publish - 2 : null);
             if (publish % 11 == 0 || publish == 43) {
                 checkReads(shard, model, random, START_MS + random.nextInt(publish));
