@@ -50,7 +50,7 @@ class ArchiveProtocolTest {
     private final Inspector inspector = new Inspector(world);
 
     @Test
-    void eachSegmentIsWrittenOnceAndTheNodesTakeTurns() {
+    void eachSegmentIsWrittenOnceAndByTheLeader() {
         // Slowly, since a node that is short of memory writes its own copy when the archive falls behind.
         for (int segment = 0; segment < 6; segment++) {
             fill(1);
@@ -58,7 +58,7 @@ class ArchiveProtocolTest {
         }
 
         assertEveryNodeHoldsExactlyTheListedFiles(6);
-        assertThat(writers).containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
+        assertThat(writers).hasSize(6).containsOnly(leader().id());
     }
 
     @Test
@@ -115,13 +115,13 @@ class ArchiveProtocolTest {
 
     @Test
     void anotherNodeWritesWhenTheWriterDies() {
-        Node first = world.nodes().getFirst();
+        Node first = leader();
         first.crashWhen(step -> step.contains("wrote attempts-"));
         fill(1);
 
         inspector.await(SHARD, WHOLE, manifest -> manifest.segments().size() == 1);
         assertThat(first.running()).isFalse();
-        assertThat(writers).startsWith(1).hasSize(2);
+        assertThat(writers).startsWith(first.id()).hasSize(2);
     }
 
     @Test
@@ -136,6 +136,16 @@ class ArchiveProtocolTest {
         cannotFetch.clear();
         fill(1);
         assertEveryNodeHoldsExactlyTheListedFiles(34);
+    }
+
+    private Node leader() {
+        List<Member> members = world.group(SHARD).members();
+        scheduler.runUntil(() -> members.stream().anyMatch(Member::believesItLeads), 10_000);
+        return members.stream()
+                .filter(Member::believesItLeads)
+                .findFirst()
+                .orElseThrow()
+                .node();
     }
 
     private void fill(int segments) {

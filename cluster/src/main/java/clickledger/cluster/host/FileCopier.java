@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
@@ -26,11 +27,11 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, IntCons
     record Offer(int node, Manifest manifest) {}
 
     /** The file appears only if it arrives whole and right. Otherwise this throws a {@link Refusal}. */
-    void copy(int node, FileRef file) {
+    void copy(int node, FileRef file, Function<String, FileStore.Sink> create) {
         CRC32C crc = new CRC32C();
         ArrayDeque<CompletableFuture<Chunk>> inFlight = new ArrayDeque<>();
         long askedBytes = 0;
-        try (FileStore.Sink sink = store.create(file.name())) {
+        try (FileStore.Sink sink = create.apply(file.name())) {
             while (askedBytes < file.sizeBytes() || !inFlight.isEmpty()) {
                 for (;
                         askedBytes < file.sizeBytes() && inFlight.size() < CHUNKS_IN_FLIGHT;
@@ -89,7 +90,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, IntCons
 
     private boolean tryCopy(int node, FileRef file) {
         try {
-            copy(node, file);
+            copy(node, file, store::create);
             return true;
         } catch (Refusal _) {
             return false;

@@ -59,7 +59,7 @@ final class Lister {
         if (stopped || number < catalog.listedCount()) {
             return;
         }
-        int writer = writer(number + tries);
+        int writer = writer(tries);
         long timeoutMs = Math.min(FIRST_TIMEOUT_MS * (tries + 1), LONGEST_TIMEOUT_MS);
         context.shards()
                 .callReplica(writer, context.shard(), new WriteSegment(number), timeoutMs)
@@ -77,13 +77,13 @@ final class Lister {
                 });
     }
 
-    /** The voters that seem to be up take turns, since writing is the archive's only large cost. */
-    private int writer(long turn) {
+    /** The leader writes, since its lookups then find the file in its page cache. If it fails, the others take turns. */
+    private int writer(int tries) {
         List<Integer> serving = context.shards().servingNodes(context.shard());
         List<Integer> able = context.voters().stream().filter(serving::contains).toList();
-        return able.isEmpty()
+        return tries == 0 || able.isEmpty()
                 ? context.node()
-                : able.get((int) ((turn + context.shard().index()) % able.size()));
+                : able.get((able.indexOf(context.node()) + tries) % able.size());
     }
 
     /** Completes once a majority holds the files, and fails once every voter has answered without one. */

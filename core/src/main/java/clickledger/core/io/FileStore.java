@@ -32,6 +32,11 @@ public interface FileStore {
 
     Sink create(String name);
 
+    /** For a large file that is unlikely to be read soon: it costs less CPU, and no memory. For one thread only. */
+    default Sink createUncached(String name) {
+        return create(name);
+    }
+
     /**
      * Reads exactly {@code length} bytes, unchecked; {@link CheckedFile} checks them.
      *

@@ -4,63 +4,91 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.column.values.ValuesReader;
-import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesReader;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridValuesReader;
+import org.jspecify.annotations.Nullable;
 
-/** The decoded values of one page of one column. Rows are numbered within the file. */
+/** One page of one column. Rows are numbered within the file, and are cheapest to read in rising order. */
 final class Page {
+    private static final int NULL = -1;
+
     private final byte[] bytes;
-    private final BitSet nulls = new BitSet();
-
-    /** An integer column's values, or where each value of a text column ends. */
-    private final long[] numbers;
-
-    private final int textStart;
     private final int firstRow;
+    private final int rows;
+    private final int valuesStart;
 
+    /** For a column that has nulls, the number of each row's value. */
+    private final int @Nullable [] valueOfRow;
+
+    private DeltaReader numbers;
+
+    /** Where each value of a text column starts, and the last ends. */
+    private int @Nullable [] textBounds;
+
+    /** @param bytes padded as {@link DeltaReader} needs */
     Page(Column column, byte[] bytes, int offset, int firstRow, int rows) throws IOException {
-        this.firstRow = firstRow;
         this.bytes = bytes;
-        ByteBufferInputStream in = ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes, offset, bytes.length - offset));
+        this.firstRow = firstRow;
+        this.rows = rows;
         if (column.optional()) {
-            ValuesReader presence = new RunLengthBitPackingHybridValuesReader(1);
-            presence.initFromPage(rows, in);
-            for (int row = 0; row < rows; row++) {
-                nulls.set(row, presence.readInteger() == 0);
-            }
+            ByteBufferInputStream in =
+                    ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes, offset, bytes.length - offset));
+            valueOfRow = readPresence(in, rows);
+            valuesStart = offset + (int) in.position();
+        } else {
+            valueOfRow = null;
+            valuesStart = offset;
         }
-        ValuesReader values = new DeltaBinaryPackingValuesReader();
-        values.initFromPage(rows, in);
-        textStart = offset + (int) in.position();
-        numbers = new long[rows];
-        long textEnd = textStart;
-        for (int row = 0; row < rows; row++) {
-            if (column.text()) {
-                textEnd += nulls.get(row) ? 0 : values.readInteger();
-                numbers[row] = textEnd;
-            } else if (!nulls.get(row)) {
-                numbers[row] = values.readLong();
-            }
-        }
+        numbers = new DeltaReader(bytes, valuesStart);
     }
 
     boolean has(int row) {
-        return row >= firstRow && row - firstRow < numbers.length;
+        return row >= firstRow && row - firstRow < rows;
     }
 
     boolean isNull(int row) {
-        return nulls.get(row - firstRow);
+        return valueOf(row) == NULL;
     }
 
     long integer(int row) {
-        return numbers[row - firstRow];
+        if (valueOf(row) < numbers.index()) {
+            numbers = new DeltaReader(bytes, valuesStart);
+        }
+        return numbers.advanceTo(valueOf(row));
     }
 
     String text(int row) {
-        int start = row == firstRow ? textStart : (int) integer(row - 1);
-        return new String(bytes, start, (int) integer(row) - start, UTF_8);
+        if (textBounds == null) {
+            textBounds = readTextBounds();
+        }
+        int value = valueOf(row);
+        return new String(bytes, textBounds[value], textBounds[value + 1] - textBounds[value], UTF_8);
+    }
+
+    private int valueOf(int row) {
+        return valueOfRow == null ? row - firstRow : valueOfRow[row - firstRow];
+    }
+
+    /** A text page is its values' lengths, followed by all their bytes. */
+    private int[] readTextBounds() {
+        int[] bounds = new int[numbers.count() + 1];
+        for (int value = 0; value < numbers.count(); value++) {
+            bounds[value + 1] = bounds[value] + (int) numbers.advanceTo(value);
+        }
+        for (int value = 0; value < bounds.length; value++) {
+            bounds[value] += numbers.end();
+        }
+        return bounds;
+    }
+
+    private static int[] readPresence(ByteBufferInputStream in, int rows) throws IOException {
+        ValuesReader presence = new RunLengthBitPackingHybridValuesReader(1);
+        presence.initFromPage(rows, in);
+        int[] values = new int[rows];
+        for (int row = 0, present = 0; row < rows; row++) {
+            values[row] = presence.readInteger() == 0 ? NULL : present++;
+        }
+        return values;
     }
 }

@@ -69,7 +69,7 @@ final class ParquetReader {
         return file.parse(stored, in -> {
             PageHeader header = Util.readPageHeader(in);
             int length = in.available();
-            int start = stored.length - length;
+            int start = stored.length - DeltaReader.PADDING_BYTES - length;
             file.check(
                     ParquetLayout.pageChecksum(stored, start, length) == header.getCrc(), "a page fails its checksum");
             return column.codec() == CompressionCodec.ZSTD

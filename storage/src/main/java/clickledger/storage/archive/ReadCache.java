@@ -48,7 +48,7 @@ final class ReadCache {
     }
 
     byte[] decompress(byte[] stored, int offset, int length) {
-        byte[] content = new byte[(int) Zstd.getFrameContentSize(stored, offset, length)];
+        byte[] content = new byte[(int) Zstd.getFrameContentSize(stored, offset, length) + DeltaReader.PADDING_BYTES];
         ZstdDecompressCtx idle = idleDecompressors.poll();
         ZstdDecompressCtx zstd = idle == null ? new ZstdDecompressCtx() : idle;
         try {

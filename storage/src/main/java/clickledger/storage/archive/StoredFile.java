@@ -15,16 +15,17 @@ record StoredFile(FileStore store, FileRef ref) {
         T parse(ByteArrayInputStream in) throws IOException;
     }
 
+    /** The array is longer than asked for, by the padding that {@link DeltaReader} needs. */
     byte[] read(long position, int length) {
         check(position >= 0 && length >= 0 && position <= ref.sizeBytes() - length, "it points outside itself");
-        byte[] bytes = new byte[length];
+        byte[] bytes = new byte[length + DeltaReader.PADDING_BYTES];
         store.read(ref.name(), position, bytes, 0, length);
         return bytes;
     }
 
     <T> T parse(byte[] bytes, Parser<T> parser) {
         try {
-            return parser.parse(new ByteArrayInputStream(bytes));
+            return parser.parse(new ByteArrayInputStream(bytes, 0, bytes.length - DeltaReader.PADDING_BYTES));
         } catch (DamagedFileException e) {
             throw e;
         } catch (IOException | RuntimeException e) {

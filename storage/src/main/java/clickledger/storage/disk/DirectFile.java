@@ -96,6 +96,13 @@ public final class DirectFile extends OutputStream {
         channel.force(false);
     }
 
+    /** Makes the file durable at its true length. Nothing may be written afterwards. */
+    void finish() throws IOException {
+        drain();
+        channel.truncate(sizeBytes());
+        channel.force(false);
+    }
+
     /** Cuts off the padding. It does not sync. */
     @Override
     public void close() throws IOException {

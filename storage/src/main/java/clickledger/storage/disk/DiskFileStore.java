@@ -71,8 +71,17 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     @Override
     public Sink create(String name) {
+        return create(name, Draft.Cached::new);
+    }
+
+    @Override
+    public Sink createUncached(String name) {
+        return create(name, Draft.Uncached::new);
+    }
+
+    private Sink create(String name, Draft.Opener opener) {
         try {
-            return new DiskSink(path(name + "." + UUID.randomUUID() + DRAFT_SUFFIX), path(name), () -> {
+            return new DiskSink(opener, path(name + "." + UUID.randomUUID() + DRAFT_SUFFIX), path(name), () -> {
                 justDeleted.invalidate(name);
                 forget(name);
             });

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskFileStoreTest {
     @TempDir
@@ -31,6 +33,19 @@ class DiskFileStoreTest {
             assertThatThrownBy(() -> store.read("file", 1, read, 0, read.length))
                     .isInstanceOf(DamagedFileException.class);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4096, 1 << 20, 3_000_001})
+    void anUncachedFileHasExactlyItsBytes(int sizeBytes) throws IOException {
+        byte[] content = new byte[sizeBytes];
+        new Random(2).nextBytes(content);
+        try (DiskFileStore store = new DiskFileStore(directory);
+                FileStore.Sink sink = store.createUncached("file")) {
+            sink.write(content);
+            assertThat(sink.finish()).isEqualTo(write(new MemoryFileStore(), content));
+        }
+        assertThat(Files.readAllBytes(directory.resolve("file"))).isEqualTo(content);
     }
 
     @Test
