@@ -1,5 +1,6 @@
 package clickledger.faults;
 
+import clickledger.cluster.net.Certificates;
 import clickledger.faults.checks.Findings;
 import clickledger.faults.clients.Endpoint;
 import clickledger.faults.clients.Patience;
@@ -8,20 +9,14 @@ import clickledger.faults.clients.WallTime;
 import clickledger.faults.history.Aftermath;
 import clickledger.faults.history.Billing;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -80,20 +75,10 @@ public final class RemoteCheck {
         }
     }
 
-    private static List<Endpoint> endpoints(Path admin) throws IOException, GeneralSecurityException {
-        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-        trusted.load(null, null);
-        try (InputStream pem = Files.newInputStream(admin.resolve("ca.pem"))) {
-            trusted.setCertificateEntry(
-                    "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-        }
-        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        trust.init(trusted);
-        SSLContext tls = SSLContext.getInstance("TLS");
-        tls.init(null, trust.getTrustManagers(), null);
+    private static List<Endpoint> endpoints(Path admin) throws IOException {
         HttpClient http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
-                .sslContext(tls)
+                .sslContext(Certificates.trusting(admin.resolve(Certificates.AUTHORITY_FILE)))
                 .build();
         String token = Files.readString(admin.resolve("admin.token")).strip();
         List<Endpoint> endpoints = new ArrayList<>();

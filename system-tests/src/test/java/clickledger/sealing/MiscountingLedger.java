@@ -6,15 +6,20 @@ import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
+import clickledger.testkit.ForwardingReplica;
 import java.util.concurrent.CompletableFuture;
 
 /** A ledger replica with three bugs in its fast path, each for one ad. */
-record MiscountingLedger(Replica real) implements Replica {
+final class MiscountingLedger extends ForwardingReplica {
     static final long DOUBLED_AD = 13;
     static final long LOST_AD = 14;
 
     /** Counted a minute late, so that only the digest differs. */
     static final long SHIFTED_AD = 15;
+
+    MiscountingLedger(Replica real) {
+        super(real);
+    }
 
     @Override
     public CompletableFuture<?> handle(Request<?> request) {
@@ -26,21 +31,6 @@ record MiscountingLedger(Replica real) implements Replica {
                                         .map(MiscountingLedger::miscount)
                                         .toList())
                         : request);
-    }
-
-    @Override
-    public Object apply(long index, byte[] entry) {
-        return real.apply(index, entry);
-    }
-
-    @Override
-    public void leadershipChanged(boolean leading) {
-        real.leadershipChanged(leading);
-    }
-
-    @Override
-    public void close() {
-        real.close();
     }
 
     private static DeltaBatch miscount(DeltaBatch batch) {

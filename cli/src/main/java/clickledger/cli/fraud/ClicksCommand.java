@@ -12,10 +12,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -35,14 +33,8 @@ public final class ClicksCommand implements Callable<Integer> {
     @Parameters(index = "1", paramLabel = "AD", description = "The ad's id.")
     private String ad;
 
-    @Option(names = "--from", required = true, paramLabel = "TIME", description = "Event times from this one on.")
-    private String from;
-
-    @Option(names = "--to", required = true, paramLabel = "TIME", description = "Event times before this one.")
-    private String to;
-
-    @Option(names = "--source", paramLabel = "NAME", description = "Only this source's clicks.")
-    private @Nullable String source;
+    @Mixin
+    private ClickRange range;
 
     @Mixin
     private ClusterOptions cluster;
@@ -53,9 +45,9 @@ public final class ClicksCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Query query = Query.of("/v1/advertisers/%s/ads/%s/clicks", advertiser, ad)
-                .with("from", from)
-                .with("to", to)
-                .with("source", source)
+                .with("from", range.from)
+                .with("to", range.to)
+                .with("source", range.source)
                 .with("limit", 10_000);
         try (ClickLedgerClient client = cluster.client().open()) {
             Stream<JsonNode> clicks = client.list(query.text(), "clicks");

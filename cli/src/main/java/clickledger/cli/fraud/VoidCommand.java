@@ -55,16 +55,7 @@ public final class VoidCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    private static final class Terms {
-        @Option(names = "--from", required = true, paramLabel = "TIME", description = "Event times from this one on.")
-        private String from;
-
-        @Option(names = "--to", required = true, paramLabel = "TIME", description = "Event times before this one.")
-        private String to;
-
-        @Option(names = "--source", paramLabel = "NAME", description = "Only this source's clicks.")
-        private @Nullable String source;
-
+    private static final class Terms extends ClickRange {
         @Option(names = "--advertiser", paramLabel = "ID", description = "Only this advertiser's clicks.")
         private @Nullable String advertiser;
 

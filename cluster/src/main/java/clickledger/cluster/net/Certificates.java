@@ -4,12 +4,15 @@ import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,12 @@ public final class Certificates {
     private static final String PEER_PROTOCOL = "TLSv1.3";
 
     private Certificates() {}
+
+    /** For the JDK's own HTTP clients: trusts this authority and no other. */
+    public static SSLContext trusting(Path authority) throws SSLException {
+        SslContextBuilder client = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+        return ((JdkSslContext) client.trustManager(authority.toFile()).build()).context();
+    }
 
     /** Each end accepts any certificate of the cluster's own authority, which signs nothing but nodes. */
     public static PeerTransport.@Nullable Tls forPeers(NodeConfig config) throws SSLException {

@@ -22,13 +22,13 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
-import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.verdicts.RunVerdictStore;
+import clickledger.testkit.LoneContext;
 import clickledger.testkit.ManualLoop;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -39,7 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** A click shard of one replica on the real storage code, with its log in a list and two recording ledger shards. */
-final class LoneShard implements ReplicaContext, Shards {
+final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     static final long START_MS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
     static final long GRACE_MS = 22_500_000;
 
@@ -54,10 +54,7 @@ final class LoneShard implements ReplicaContext, Shards {
 
     Checkpoint checkpoint;
 
-    private final ClusterSpec spec;
     private final Replica.Factory factory;
-    private final MemoryFileStore files = new MemoryFileStore();
-    private ManualLoop loop;
     private Replica replica;
 
     static ClusterSpec spec(boolean manualClock, String zone, ClusterSpec.Salting salting, int segmentRows) {
@@ -74,7 +71,7 @@ final class LoneShard implements ReplicaContext, Shards {
     }
 
     LoneShard(ClusterSpec spec, long maxOutboxBytes) {
-        this.spec = spec;
+        super(ShardId.click(0), spec, new MemoryFileStore());
         factory = new ClickShard.Builder(
                 SegmentedIdIndex.factory(64 << 20), RunVerdictStore::open, new ParquetArchive(), maxOutboxBytes);
         start();
@@ -207,57 +204,13 @@ final class LoneShard implements ReplicaContext, Shards {
     }
 
     @Override
-    public CompletableFuture<Done> fetch(int node, FileRef file) {
-        return noPeer();
-    }
-
-    private static <R> CompletableFuture<R> noPeer() {
-        return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "there is no other node"));
-    }
-
-    @Override
     public List<Integer> servingNodes(ShardId shard) {
         return voters();
     }
 
     @Override
-    public ShardId shard() {
-        return ShardId.click(0);
-    }
-
-    @Override
-    public int node() {
-        return 1;
-    }
-
-    @Override
-    public ClusterSpec spec() {
-        return spec;
-    }
-
-    @Override
-    public ManualLoop loop() {
-        return loop;
-    }
-
-    @Override
-    public MemoryFileStore files() {
-        return files;
-    }
-
-    @Override
     public Shards shards() {
         return this;
-    }
-
-    @Override
-    public CompletableFuture<Done> readBarrier() {
-        return CompletableFuture.completedFuture(Done.DONE);
-    }
-
-    @Override
-    public List<Integer> voters() {
-        return List.of(node());
     }
 
     @Override

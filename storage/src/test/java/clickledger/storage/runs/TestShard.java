@@ -1,6 +1,5 @@
 package clickledger.storage.runs;
 
-import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
@@ -15,10 +14,10 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
-import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import clickledger.testkit.LoneContext;
 import clickledger.testkit.ManualLoop;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -27,14 +26,11 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** One ledger replica that leads alone, with a log and a checkpoint that outlive its crashes. */
-final class TestShard implements ReplicaContext {
+final class TestShard extends LoneContext<FileStore> {
     static final long GRACE_MS = 22_500_000;
 
     final List<byte[]> log = new ArrayList<>();
-    private final ClusterSpec spec;
     private final LedgerLimits limits;
-    private final FileStore files;
-    private ManualLoop loop;
     private Replica replica;
     Checkpoint checkpoint;
 
@@ -43,9 +39,8 @@ final class TestShard implements ReplicaContext {
     }
 
     TestShard(ClusterSpec spec, LedgerLimits limits, FileStore files) {
-        this.spec = spec;
+        super(ShardId.ledger(0), spec, files);
         this.limits = limits;
-        this.files = files;
         restart();
     }
 
@@ -101,40 +96,10 @@ final class TestShard implements ReplicaContext {
     }
 
     @Override
-    public ShardId shard() {
-        return ShardId.ledger(0);
-    }
-
-    @Override
-    public int node() {
-        return 1;
-    }
-
-    @Override
-    public ClusterSpec spec() {
-        return spec;
-    }
-
-    @Override
-    public ManualLoop loop() {
-        return loop;
-    }
-
-    @Override
-    public FileStore files() {
-        return files;
-    }
-
-    @Override
     public CompletableFuture<Object> propose(byte[] entry) {
         CompletableFuture<Object> result = new CompletableFuture<>();
         loop.execute(() -> result.complete(append(entry)));
         return result;
-    }
-
-    @Override
-    public CompletableFuture<Done> readBarrier() {
-        return CompletableFuture.completedFuture(Done.DONE);
     }
 
     @Override
@@ -146,11 +111,6 @@ final class TestShard implements ReplicaContext {
     }
 
     @Override
-    public List<Integer> voters() {
-        return List.of(1);
-    }
-
-    @Override
     public boolean diskLow() {
         return false;
     }
@@ -158,11 +118,6 @@ final class TestShard implements ReplicaContext {
     @Override
     public Shards shards() {
         throw new AssertionError("a ledger shard calls no other shard");
-    }
-
-    @Override
-    public CompletableFuture<Done> fetch(int node, FileRef file) {
-        throw new AssertionError("a ledger replica writes all its files itself");
     }
 
     @Override

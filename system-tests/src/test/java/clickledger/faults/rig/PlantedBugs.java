@@ -9,20 +9,20 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
 import clickledger.simulation.PlantedBug;
+import clickledger.testkit.ForwardingReplica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A replica that breaks every promise now and then, with no fault to provoke it. */
-final class PlantedBugs implements Replica {
-    private final Replica real;
+final class PlantedBugs extends ForwardingReplica {
     private final Map<ReadCounts, CompletableFuture<?>> firstAnswers = new HashMap<>();
     private long writes;
     private long reads;
 
     private PlantedBugs(Replica real) {
-        this.real = real;
+        super(real);
     }
 
     static Replica.Factory in(Replica.Factory sound) {
@@ -54,20 +54,5 @@ final class PlantedBugs implements Replica {
                 });
             default -> real.handle(store);
         };
-    }
-
-    @Override
-    public Object apply(long index, byte[] entry) {
-        return real.apply(index, entry);
-    }
-
-    @Override
-    public void leadershipChanged(boolean leading) {
-        real.leadershipChanged(leading);
-    }
-
-    @Override
-    public void close() {
-        real.close();
     }
 }

@@ -1,0 +1,32 @@
+package clickledger.testkit;
+
+import clickledger.core.replica.Replica;
+
+/** A real replica behind a test's own handling of requests. */
+public abstract class ForwardingReplica implements Replica {
+    protected final Replica real;
+
+    protected ForwardingReplica(Replica real) {
+        this.real = real;
+    }
+
+    @Override
+    public Object apply(long index, byte[] entry) {
+        return real.apply(index, entry);
+    }
+
+    @Override
+    public boolean isCongested() {
+        return real.isCongested();
+    }
+
+    @Override
+    public void leadershipChanged(boolean leading) {
+        real.leadershipChanged(leading);
+    }
+
+    @Override
+    public void close() {
+        real.close();
+    }
+}
