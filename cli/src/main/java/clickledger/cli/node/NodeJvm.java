@@ -34,6 +34,8 @@ public final class NodeJvm {
                 "-XX:+ExitOnOutOfMemoryError",
                 // Writing the counters' file can stall a pause behind a busy disk.
                 "-XX:+PerfDisableSharedMem",
+                // Sampling buffers for leaks takes a stack trace for each, and wraps them in a second class.
+                "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow");
     }

@@ -15,7 +15,9 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DatabindContext;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
@@ -33,7 +35,7 @@ record Frame(byte[] head, List<byte[]> payloads) {
 
     private static final int SHORTEST_PAYLOAD_BYTES = 1 << 10;
     private static final int TYPE_OFFSET = Long.BYTES + 1;
-    private static final Map<String, Class<?>> RECORDS = new ConcurrentHashMap<>();
+    private static final Map<String, ObjectReader> READERS = new ConcurrentHashMap<>();
     private static final ObjectMapper CBOR = Wire.builder()
             .disable(DeserializationFeature.WRAP_EXCEPTIONS)
             .addModule(new SimpleModule()
@@ -70,7 +72,7 @@ record Frame(byte[] head, List<byte[]> payloads) {
     Object message() {
         int typeLength = Byte.toUnsignedInt(head[Long.BYTES]);
         int cborOffset = TYPE_OFFSET + typeLength;
-        return CBOR.readerFor(recordClass(new String(head, TYPE_OFFSET, typeLength, US_ASCII)))
+        return readerOf(new String(head, TYPE_OFFSET, typeLength, US_ASCII))
                 .withAttribute(Frame.class, payloads)
                 .readValue(head, cborOffset, head.length - cborOffset);
     }
@@ -84,12 +86,12 @@ record Frame(byte[] head, List<byte[]> payloads) {
     }
 
     /** Only this program's own records can be named from the network. */
-    private static Class<?> recordClass(String name) {
-        return RECORDS.computeIfAbsent(name, _ -> {
+    private static ObjectReader readerOf(String name) {
+        return READERS.computeIfAbsent(name, _ -> {
             try {
                 Class<?> type = Class.forName(name, false, Frame.class.getClassLoader());
                 if (name.startsWith("clickledger.") && type.isRecord()) {
-                    return type;
+                    return CBOR.readerFor(type);
                 }
             } catch (ClassNotFoundException _) {
                 // A newer node's message; refused below.
@@ -137,7 +139,7 @@ record Frame(byte[] head, List<byte[]> payloads) {
     private static final class NestedReader extends ValueDeserializer<Nested> {
         @Override
         public Nested deserialize(JsonParser cbor, DeserializationContext context) {
-            Class<?> type = recordClass(cbor.nextStringValue());
+            JavaType type = readerOf(cbor.nextStringValue()).getValueType();
             cbor.nextToken();
             Nested nested = new Nested(context.readValue(cbor, type));
             cbor.nextToken();

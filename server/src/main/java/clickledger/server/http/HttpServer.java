@@ -35,10 +35,15 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     /** Short enough that a large write is still answered in time. */
     private static final int MAX_WAITING_LARGE_BODIES = 32;
+    /** A few seconds of work, so that a handshake which is begun ends before its client gives up. */
+    private static final int MAX_WAITING_HANDSHAKES = 1_024 * THREADS;
 
     private final HttpLimits limits;
     private final @Nullable SslContext tls;
-    private final ExecutorService largeBodies = largeBodyPool();
+    private final ExecutorService largeBodies = pool("http-large-", MAX_WAITING_LARGE_BODIES);
+    /** A handshake takes as long as dozens of requests, and they come in thousands when another node fails. */
+    private final ExecutorService handshakes = pool("http-tls-", MAX_WAITING_HANDSHAKES);
+
     private final EventLoopGroup loops;
     private final Dispatcher dispatcher;
     private final ChannelGroup connections;
@@ -114,7 +119,7 @@ public final class HttpServer implements AutoCloseable {
         }
         connections.add(channel);
         if (tls != null) {
-            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+            channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
         }
         HttpDecoderConfig decoding = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_LINE_BYTES)
@@ -133,16 +138,17 @@ public final class HttpServer implements AutoCloseable {
 
     private void stopThreads() {
         largeBodies.shutdown();
+        handshakes.shutdown();
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private static ExecutorService largeBodyPool() {
+    private static ExecutorService pool(String name, int maxWaiting) {
         return new ThreadPoolExecutor(
                 THREADS,
                 THREADS,
                 0,
                 TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_WAITING_LARGE_BODIES),
-                Thread.ofPlatform().name("http-large-", 0).daemon().factory());
+                new ArrayBlockingQueue<>(maxWaiting),
+                Thread.ofPlatform().name(name, 0).daemon().factory());
     }
 }
