@@ -201,7 +201,7 @@ final class LoadOptions {
                 Population.atScale(scale, skew),
                 new Schedule(stretches),
                 chosen.voidDelaysMs(length),
-                new LoadPlan.Sending(new Format(ids, times), requestSize, threads(manualClock), part - 1, parts),
+                new LoadPlan.Sending(new Format(ids, times), requestSize, senders(manualClock), part - 1, parts),
                 reads,
                 checkedAdvertisers);
     }
@@ -217,7 +217,7 @@ final class LoadOptions {
         int bufferBytes =
                 manualClock ? Math.clamp(200L * 200 * requestSize, 1 << 20, 16 << 20) : REAL_CLOCK_BUFFER_BYTES;
         return cluster.client()
-                .ioThreads(threads(manualClock))
+                .ioThreads(ioThreads(manualClock))
                 .connections(connections == null ? 0 : connections, maxConnections)
                 .bufferBytes(bufferBytes)
                 .writeTimeout(WRITE_TIMEOUT);
@@ -229,13 +229,21 @@ final class LoadOptions {
         return (int) Math.max(USUAL_MAX_CONNECTIONS, Math.min(wanted, possible));
     }
 
-    /** A pair of threads is good for about 1.5 million attempts or 25,000 requests a second. */
-    private int threads(boolean manualClock) {
+    /** A thread keeps time well up to about 1.5 million attempts or 100,000 requests a second. */
+    private int senders(boolean manualClock) {
+        return threads(manualClock, 1.5e6, 100e3, Runtime.getRuntime().availableProcessors() / 2);
+    }
+
+    /** Answers come in bursts, so a thread that is over half busy would add its own queue to the times. */
+    private int ioThreads(boolean manualClock) {
+        return threads(manualClock, 3e6, 15e3, Runtime.getRuntime().availableProcessors() - 1);
+    }
+
+    private int threads(boolean manualClock, double attemptsPerThread, double requestsPerThread, int most) {
         if (threads != null) {
             return threads;
         }
-        double pairs = manualClock ? 2 : peak() / parts * (1 / 1.5e6 + 1 / (25e3 * requestSize));
-        return Math.clamp(
-                (long) Math.ceil(pairs), 1, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+        double wanted = manualClock ? 2 : peak() / parts * (1 / attemptsPerThread + 1 / (requestsPerThread * requestSize));
+        return Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, most));
     }
 }
