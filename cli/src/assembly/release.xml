@@ -16,6 +16,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>deploy/**</include>
       </includes>
       <outputDirectory>.</outputDirectory>

@@ -66,7 +66,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        System.exit(commandLine().execute(args.length == 0 ? new String[] {"--help"} : args));
     }
 
     public static CommandLine commandLine() {

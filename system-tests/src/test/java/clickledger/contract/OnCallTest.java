@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,14 @@ class OnCallTest {
                             .extracting(Command::exitCode, Command::err)
                             .containsExactly(1, "clickledger: not replicated: node 3 is down"));
 
+            Command watched = Command.run(directory, "status", "--watch", "--wait=5s");
+            assertThat(watched.exitCode()).isOne();
+            assertThat(found("(?m)^(UNHEALTHY) at", watched.out())).hasSizeGreaterThan(1);
+            // The first report has no rates. Later ones do, and nothing is being sent.
+            assertThat(found("(?m)^click-0 +\\S+ +\\S+ +(\\S+)", watched.out()))
+                    .startsWith("-")
+                    .isSubsetOf("-", "0");
+
             cluster.local().node(1).kill();
             ManualCluster.eventually()
                     .untilAsserted(() -> assertThat(Command.run(directory, "status", "--json", "--wait=1s")
@@ -55,8 +64,13 @@ class OnCallTest {
             cluster.local().node(2).kill();
             assertThat(Command.run(directory, "status").err()).startsWith("clickledger: no node answers");
 
+            CompletableFuture<Command> watching =
+                    CompletableFuture.supplyAsync(() -> Command.run(directory, "status", "--watch", "--wait=3m"));
             cluster.local().start(Launch.PLAIN);
-            assertThat(Command.run(directory, "status", "--wait=2m").exitCode()).isZero();
+            assertThat(watching.join().succeeded().out().lines().filter(line -> line.contains("sees it")))
+                    .last()
+                    .asString()
+                    .startsWith("healthy");
         }
     }
 

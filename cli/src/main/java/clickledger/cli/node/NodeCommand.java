@@ -23,6 +23,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         NodeConfig config = NodeConfig.read(configDir);
+        config.checkOnThisMachine();
         if (printJvmOptions) {
             System.out.println(String.join("\n", NodeJvm.options(config)));
         } else {

@@ -4,9 +4,10 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.storage.disk.Durable;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,13 +24,17 @@ import java.util.stream.Collectors;
 public record NodeConfig(Path configDir, ClusterDefinition definition, Settings settings) {
     private static final long MIN_HEAP_BYTES = 256L << 20;
     private static final long MAX_HEAP_BYTES = 4L << 30;
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final String SETTINGS_FILE = "node.properties";
 
     public static NodeConfig read(Path configDir) throws IOException {
         ClusterDefinition definition = ClusterDefinition.read(configDir);
         Properties properties = new Properties();
-        try (Reader reader = Files.newBufferedReader(configDir.resolve(SETTINGS_FILE))) {
-            properties.load(reader);
+        Path file = configDir.resolve(SETTINGS_FILE);
+        try {
+            properties.load(new StringReader(Files.readString(file).replace(BYTE_ORDER_MARK, "")));
+        } catch (CharacterCodingException _) {
+            throw new ConfigException(file + " is not UTF-8 text");
         }
         Map<String, String> texts = properties.stringPropertyNames().stream()
                 .collect(Collectors.toMap(name -> name, name -> properties.getProperty(name, "")));
@@ -62,6 +67,23 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
                 .collect(Collectors.joining());
         Durable.replace(configDir.resolve(SETTINGS_FILE), text.getBytes(StandardCharsets.UTF_8));
         definition.write(configDir);
+    }
+
+    /** Refuses settings that are right in themselves, but can't work on this machine. It creates the data folder. */
+    public void checkOnThisMachine() {
+        if (heapBytes() > machineMemoryBytes()) {
+            throw new ConfigException("setting " + Setting.MEMORY_HEAP.name() + " is more than this machine's "
+                    + (machineMemoryBytes() >> 20) + "m");
+        }
+        String unusable = "setting " + Setting.DATA_DIR.name() + " is " + dataDir() + ", which this user cannot ";
+        try {
+            Durable.createDirectories(dataDir());
+        } catch (IOException _) {
+            throw new ConfigException(unusable + "create");
+        }
+        if (!Files.isWritable(dataDir())) {
+            throw new ConfigException(unusable + "write to");
+        }
     }
 
     public int nodeId() {

@@ -42,15 +42,15 @@ public record Setting<T>(String name, String fallback, String expected, Function
             new Setting<>("http.certificate", "node.pem", "a PEM file", Path::of);
     public static final Setting<Path> HTTP_KEY = new Setting<>("http.key", "node.key", "a PKCS #8 PEM file", Path::of);
     public static final Setting<Validity> ADMIN_TOKEN = choice("admin.token", "valid", Validity.class);
-    public static final Setting<Long> MEMORY_HEAP = bytes("memory.heap", "");
+    public static final Setting<Long> MEMORY_HEAP = bytes("memory.heap", "", "64m");
     public static final Setting<Long> MEMORY_IDS = bytes("memory.ids", "");
     public static final Setting<Long> DISK_RESERVE = bytes("disk.reserve", "1g");
     public static final Setting<Long> LOG_KEEP = bytes("log.keep", "512m");
     public static final Setting<Duration> RETENTION_HOT =
             duration("retention.hot", "62d", Duration.ofDays(1), Duration.ofDays(36_500));
     public static final Setting<Path> COLD_DIR = new Setting<>("cold.dir", "cold", "a folder", Path::of);
-    public static final Setting<Long> COPY_RATE = bytes("copy.rate", "256m");
-    public static final Setting<Long> SCRUB_RATE = bytes("scrub.rate", "16m");
+    public static final Setting<Long> COPY_RATE = bytes("copy.rate", "256m", "1k");
+    public static final Setting<Long> SCRUB_RATE = bytes("scrub.rate", "16m", "1k");
     public static final Setting<Integer> RECOUNT_THREADS = number("recount.threads", "", 1, 256);
     public static final Setting<Long> RECOUNT_MEMORY = bytes("recount.memory", "1g");
     public static final Setting<Long> RECOUNT_SPILL = bytes("recount.spill", "32g");
@@ -119,6 +119,14 @@ public record Setting<T>(String name, String fallback, String expected, Function
 
     private static Setting<Long> bytes(String name, String fallback) {
         return new Setting<>(name, fallback, "a size such as 512m or 4g", SettingText::bytes);
+    }
+
+    private static Setting<Long> bytes(String name, String fallback, String least) {
+        return new Setting<>(
+                name,
+                fallback,
+                "a size such as 512m or 4g, and at least " + least,
+                text -> SettingText.within(SettingText.bytes(text), SettingText.bytes(least), Long.MAX_VALUE));
     }
 
     private static Setting<InetSocketAddress> address(String name) {

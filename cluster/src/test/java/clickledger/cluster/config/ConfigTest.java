@@ -1,16 +1,21 @@
 package clickledger.cluster.config;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +36,30 @@ class ConfigTest {
         assertThatThrownBy(() -> new Settings(Map.of(name, text), Setting.OF_CLUSTER))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining(name);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"memory.heap,1m", "memory.heap,900t", "copy.rate,0m", "scrub.rate,0k", "data.dir,node.properties/data"})
+    void soDoesOneThatCannotWorkOnThisMachine(String name, String text, @TempDir Path folder) {
+        assertThatThrownBy(() -> node(folder, Map.of(name, text)).checkOnThisMachine())
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining(name);
+    }
+
+    @Test
+    void readsSettingsSavedOnWindowsButGuessesNoEncoding(@TempDir Path folder) throws IOException {
+        node(folder, Map.of());
+        Path file = Files.writeString(folder.resolve("node.properties"), "\uFEFFnode.id = 4 \r\ndata.dir=données\r\n");
+        assertThat(NodeConfig.read(folder).nodeId()).isEqualTo(4);
+
+        Files.writeString(file, "data.dir=données", ISO_8859_1);
+        assertThatThrownBy(() -> NodeConfig.read(folder)).hasMessageEndingWith("node.properties is not UTF-8 text");
+    }
+
+    private static NodeConfig node(Path folder, Map<String, String> settings) throws IOException {
+        ClusterDefinition cluster = ClusterDefinition.create(
+                new Settings(Map.of(), List.of()), List.of(new Member(1, "", "", "zone")), null, new byte[0], true);
+        return NodeConfig.create(folder, cluster, 1, Map.of(Setting.DATA_DIR, "data"), settings);
     }
 
     @Test
