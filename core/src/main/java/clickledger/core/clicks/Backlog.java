@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Bounds the requests that a leader has admitted and not yet answered: by their size, and by the oldest one's wait. */
 final class Backlog {
-    private static final int MAX_BYTES = 8 << 20;
+    /** Room for the largest HTTP request, all of it for this shard, beside what else is under way. */
+    private static final int MAX_BYTES = 32 << 20;
 
     /** Well inside the 5 s in which a write must be answered, so that an overloaded shard says so rather than time out. */
     private static final long MAX_WAIT_MS = 1500;

@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.ClickShardStatus.Counters;
+import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
@@ -17,7 +18,9 @@ import clickledger.core.verdicts.VerdictStore;
 import clickledger.core.verdicts.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +88,8 @@ final class ClickMachine {
     }
 
     /** Looks up the ids of an entry that would come next, with that clock. It changes nothing. */
-    Findings lookUp(AttemptRows attempts, List<Writes.VerdictGroup> groups, long clockMs) {
+    Findings lookUp(
+            AttemptRows attempts, List<Writes.VerdictGroup> groups, Map<String, FiledClick> filed, long clockMs) {
         long stampMs = Math.max(stampMs(), clockMs);
         IdIndex.Lookup lookup = ids.lookUp(attempts, stampMs);
         List<Writes.Found> clicks = new ArrayList<>();
@@ -95,7 +99,8 @@ final class ClickMachine {
             Charge[] named =
                     Writes.Found.byIndex(group.found(), group.verdicts().size());
             for (int i = 0; i < named.length; i++) {
-                Charge click = clickOf(group.verdicts().get(i), named[i], lookup, stampMs);
+                Charge click =
+                        clickOf(group.verdicts().get(i), named[i], id -> lookup.clickOf(id, filed.get(id)), stampMs);
                 if (click != null) {
                     clicks.add(new Writes.Found(first + i, click));
                 }
@@ -118,7 +123,7 @@ final class ClickMachine {
         Findings findings = writes.findings();
         lastWasFormat1 = findings == null;
         if (findings == null || !holdsNow(findings)) {
-            findings = lookUp(attempts.get(), writes.verdicts(), stampMs());
+            findings = lookUp(attempts.get(), writes.verdicts(), Map.of(), stampMs());
         }
         byte[] attemptStatuses = applyAttempts(attempts.get(), findings.repeats());
         List<byte[]> verdictStatuses = applyVerdicts(writes.verdicts(), findings.clicks());
@@ -222,7 +227,7 @@ final class ClickMachine {
 
     /** A named click that the leader didn't find is inside the horizon, if anywhere, and so the id's latest. */
     private static @Nullable Charge clickOf(
-            Verdict verdict, @Nullable Charge named, IdIndex.Lookup lookup, long stampMs) {
+            Verdict verdict, @Nullable Charge named, Function<String, @Nullable KnownClick> clicks, long stampMs) {
         if (verdict.action() != Verdict.Action.VOID) {
             return null;
         }
@@ -230,7 +235,7 @@ final class ClickMachine {
         if (named != null && named.eventTimeMs() >= oldestMs) {
             return named;
         }
-        KnownClick latest = lookup.clickOf(verdict.clickId());
+        KnownClick latest = clicks.apply(verdict.clickId());
         return latest == null || latest.eventTimeMs() < oldestMs
                 ? null
                 : new Charge(latest.advertiserId(), latest.adId(), latest.eventTimeMs(), latest.costMicros());

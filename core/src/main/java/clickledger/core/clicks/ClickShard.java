@@ -63,8 +63,8 @@ public final class ClickShard implements Replica {
     private ClickShard(ReplicaContext context, Builder parts, SavedShard saved) {
         this.context = context;
         state = new ClickState(context, parts, saved);
-        OldClicks oldClicks = new OldClicks(state.ids, context.loop());
-        leader = new Leader(context, state.machine, oldClicks, state.outbox, state.archive, parts.maxOutboxBytes());
+        VoidLookups voidLookups = new VoidLookups(state.ids, context.loop());
+        leader = new Leader(context, state.machine, voidLookups, state.outbox, state.archive, parts.maxOutboxBytes());
         stories = new Stories(context, state.machine, state.ids);
         searches = new Searches(context, state.machine, state.ids);
         explainer = new Explainer(context, state.machine, state.ids, stories);

@@ -17,7 +17,7 @@ final class Leader {
 
     private final ReplicaContext context;
     private final ClickMachine machine;
-    private final OldClicks oldClicks;
+    private final VoidLookups voidLookups;
     private final Outbox outbox;
     private final Archive archive;
     private final long maxOutboxBytes;
@@ -32,13 +32,13 @@ final class Leader {
     Leader(
             ReplicaContext context,
             ClickMachine machine,
-            OldClicks oldClicks,
+            VoidLookups voidLookups,
             Outbox outbox,
             Archive archive,
             long maxOutboxBytes) {
         this.context = context;
         this.machine = machine;
-        this.oldClicks = oldClicks;
+        this.voidLookups = voidLookups;
         this.outbox = outbox;
         this.archive = archive;
         this.maxOutboxBytes = maxOutboxBytes;
@@ -134,11 +134,11 @@ final class Leader {
     }
 
     private void lookUp(List<Verdict> verdicts, int bytes, CompletableFuture<Stored> answer) {
-        oldClicks.lookUp(verdicts, machine.stampMs()).whenComplete((group, failure) -> {
+        voidLookups.lookUp(verdicts, machine.stampMs()).whenComplete((found, failure) -> {
             if (failure == null) {
-                enqueue(new Pending.Verdicts(group, bytes, answer));
+                enqueue(new Pending.Verdicts(found.group(), found.filed(), bytes, answer));
             } else {
-                String why = context.shard() + " cannot look up old clicks now: "
+                String why = context.shard() + " cannot look up clicks now: "
                         + Refusal.of(failure).getMessage();
                 answer.completeExceptionally(new Refusal(Refusal.Code.UNAVAILABLE, why));
             }

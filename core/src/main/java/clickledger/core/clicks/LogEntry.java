@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.archive.Listing;
+import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Wire;
 import clickledger.core.model.AttemptRows;
@@ -8,11 +9,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * One entry of a click shard's log: a format byte, a kind byte, the length of a record, that record as CBOR, and then
- * any packed attempts. They lie outside the record so that no replica copies them.
+ * One entry of a click shard's log: a format byte, a kind byte, the length of a record, that record, and then
+ * any packed attempts. They lie outside the record so that no replica copies them. A record is CBOR, except as {@link WritesCodec} says.
  */
 record LogEntry(byte[] bytes) {
-    /** Format 2 added the leader's {@link Findings}, and measures a segment by the bytes of the log. */
+    /** Format 2 packs its writes, adds the leader's {@link Findings}, and measures a segment by the bytes of the log. */
     private static final byte FORMAT = 2;
 
     private static final int HEAD_BYTES = 2 + Integer.BYTES;
@@ -32,7 +33,7 @@ record LogEntry(byte[] bytes) {
     }
 
     static LogEntry of(Writes writes, ByteWriter attempts) {
-        return of(Kind.WRITES, Wire.encode(writes), attempts);
+        return of(Kind.WRITES, WritesCodec.encode(writes), attempts);
     }
 
     static LogEntry of(Listing listing) {
@@ -61,7 +62,9 @@ record LogEntry(byte[] bytes) {
     }
 
     Writes writes() {
-        return decode(Writes.class);
+        return bytes[0] == 1
+                ? decode(Writes.class)
+                : WritesCodec.decode(new ByteReader(bytes, HEAD_BYTES, recordEnd()));
     }
 
     AttemptRows attempts() {

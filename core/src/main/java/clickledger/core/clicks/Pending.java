@@ -1,6 +1,8 @@
 package clickledger.core.clicks;
 
+import clickledger.core.ids.FiledClick;
 import clickledger.core.replica.Done;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A request that the leader has admitted and not yet answered. */
@@ -17,7 +19,9 @@ sealed interface Pending {
         }
     }
 
-    record Verdicts(Writes.VerdictGroup group, int bytes, CompletableFuture<Stored> answer) implements Pending {}
+    record Verdicts(
+            Writes.VerdictGroup group, Map<String, FiledClick> filed, int bytes, CompletableFuture<Stored> answer)
+            implements Pending {}
 
     record Advance(long nowMs, CompletableFuture<Done> answer) implements Pending {
         @Override

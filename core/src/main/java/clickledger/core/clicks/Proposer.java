@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.ids.FiledClick;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.outbox.Outbox;
@@ -10,9 +11,12 @@ import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -25,8 +29,10 @@ import java.util.function.Consumer;
 final class Proposer {
     static final long TICK_MS = 500;
 
-    /** A single request may be larger, and then goes alone. */
     private static final int MAX_JOINED_BYTES = 6 << 20;
+
+    /** A verdict takes as long to apply as 30 attempts, and the attempts of its entry wait for it. */
+    private static final int MAX_JOINED_VERDICT_BYTES = 256 << 10;
 
     private final ReplicaContext context;
     private final Loop loop;
@@ -35,11 +41,16 @@ final class Proposer {
     private final Consumer<Pending.Verdicts> lookAgain;
     private final Linger linger;
     private final ArrayDeque<Pending> queue = new ArrayDeque<>();
+
+    /** Apart, so that a burst of verdicts doesn't keep clicks waiting until it is through. */
+    private final ArrayDeque<Pending> verdictQueue = new ArrayDeque<>();
+
     private final ByteWriter attempts = new ByteWriter(0);
 
     private boolean stopped;
     private boolean inFlight;
     private boolean tickDue;
+    private boolean verdictsFirst;
     private long queuedBytes;
     private long timerMs = Long.MIN_VALUE;
 
@@ -54,7 +65,7 @@ final class Proposer {
     }
 
     void add(Pending pending) {
-        queue.add(pending);
+        (pending instanceof Pending.Verdicts ? verdictQueue : queue).add(pending);
         queuedBytes += pending.bytes();
         linger.arrived(loop.elapsedMs(), queuedBytes);
         if (stopped) {
@@ -79,7 +90,7 @@ final class Proposer {
     }
 
     private void pump() {
-        if (stopped || inFlight || (queue.isEmpty() && !tickDue)) {
+        if (stopped || inFlight || (queue.isEmpty() && verdictQueue.isEmpty() && !tickDue)) {
             return;
         }
         long nowMs = loop.elapsedMs();
@@ -100,24 +111,42 @@ final class Proposer {
         }
     }
 
+    /** An entry's first request may be larger than the limits. The two queues take turns at being first. */
     private List<Pending> take() {
         List<Pending> taken = new ArrayList<>();
-        for (int bytes = 0; !queue.isEmpty(); taken.add(dequeue())) {
-            bytes += queue.getFirst().bytes();
-            if (bytes > MAX_JOINED_BYTES && !taken.isEmpty()) {
-                break;
-            }
-        }
+        verdictsFirst = !verdictsFirst;
+        int bytes = verdictsFirst ? take(verdictQueue, MAX_JOINED_VERDICT_BYTES, 0, taken) : 0;
+        bytes = take(queue, MAX_JOINED_BYTES, bytes, taken);
+        queuedBytes -= verdictsFirst ? bytes : take(verdictQueue, MAX_JOINED_VERDICT_BYTES, bytes, taken);
         return taken;
     }
 
-    private Pending dequeue() {
-        queuedBytes -= queue.getFirst().bytes();
-        return queue.removeFirst();
+    /** Adds to an entry of {@code entryBytes}, and returns its new size. */
+    private static int take(ArrayDeque<Pending> from, int maxBytes, int entryBytes, List<Pending> taken) {
+        int bytes = 0;
+        while (!from.isEmpty()) {
+            int more = bytes + from.getFirst().bytes();
+            if (!taken.isEmpty() && (more > maxBytes || entryBytes + more > MAX_JOINED_BYTES)) {
+                break;
+            }
+            bytes = more;
+            taken.add(from.removeFirst());
+        }
+        return entryBytes + bytes;
     }
 
     private void propose(List<Pending> taken, long clockMs) {
-        byte[] entry = join(taken, clockMs).bytes();
+        byte[] entry;
+        try {
+            entry = join(taken, clockMs).bytes();
+        } catch (RuntimeException failure) {
+            // The lookup reads files. The caller may be a future's stage, where the failure would go unseen.
+            Refusal refusal = new Refusal(Refusal.Code.UNAVAILABLE, context.shard() + " cannot look up ids now");
+            taken.forEach(pending -> pending.answer().completeExceptionally(refusal));
+            stop();
+            loop.orStop(CompletableFuture.failedFuture(failure));
+            return;
+        }
         inFlight = true;
         tickDue = false;
         linger.proposed(loop.elapsedMs(), queuedBytes);
@@ -136,19 +165,24 @@ final class Proposer {
     private LogEntry join(List<Pending> taken, long clockMs) {
         attempts.truncate(0);
         List<Writes.VerdictGroup> verdicts = new ArrayList<>();
+        Map<String, FiledClick> filed = new HashMap<>();
         long stampMs = clockMs;
         boolean tick = tickDue;
         for (Pending pending : taken) {
             switch (pending) {
                 case Pending.Attempts some -> attempts.write(some.request().rows(), 0, some.bytes());
-                case Pending.Verdicts some -> verdicts.add(some.group());
+                case Pending.Verdicts some -> {
+                    verdicts.add(some.group());
+                    filed.putAll(some.filed());
+                }
                 case Pending.Advance advance -> {
                     stampMs = Math.max(stampMs, advance.nowMs());
                     tick = true;
                 }
             }
         }
-        Findings findings = machine.lookUp(new AttemptRows(attempts.array(), 0, attempts.size()), verdicts, stampMs);
+        Findings findings =
+                machine.lookUp(new AttemptRows(attempts.array(), 0, attempts.size()), verdicts, filed, stampMs);
         long[] delivered = tick ? outbox.acknowledged() : new long[0];
         return LogEntry.of(new Writes(stampMs, tick, verdicts, delivered, findings), attempts);
     }
@@ -178,8 +212,9 @@ final class Proposer {
     }
 
     private void refuseQueued(String why) {
-        while (!queue.isEmpty()) {
-            dequeue().answer().completeExceptionally(new Refusal(Refusal.Code.NOT_LEADER, why));
+        while (!queue.isEmpty() || !verdictQueue.isEmpty()) {
+            take().forEach(pending ->
+                    pending.answer().completeExceptionally(new Refusal(Refusal.Code.NOT_LEADER, why)));
         }
     }
 }

@@ -8,8 +8,10 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +39,9 @@ public interface IdIndex extends AutoCloseable {
     interface Lookup {
         Repeats repeats();
 
-        /** What {@link #find} would say of the id once the attempts are stored. */
+        /** What {@link #find} would say of the id once the attempts are stored. {@code filed} only saves reads. */
         @Nullable
-        KnownClick clickOf(String clickId);
+        KnownClick clickOf(String clickId, @Nullable FiledClick filed);
     }
 
     /** The position that the next attempt or verdict gets. */
@@ -61,6 +63,10 @@ public interface IdIndex extends AutoCloseable {
      * @param parsed is given all the attempts, a run at a time, so that the caller need not parse them again
      */
     void appendAttempts(AttemptRows attempts, long stampMs, Repeats repeats, Consumer<AttemptColumns> parsed);
+
+    /** The reads of files that finding these ids would take, to be run off the loop. Null if there are none. */
+    @Nullable
+    Supplier<Map<String, FiledClick>> readAhead(List<String> clickIds);
 
     void appendVerdict(Verdict verdict, long stampMs);
 

@@ -42,13 +42,13 @@ public final class HeavyHitters {
         votes = state.votes();
     }
 
-    /** Counts one change of the ad, and tells whether the ad is hot. */
-    boolean vote(long advertiserId, long adId) {
+    /** Counts one change of the ad, and returns its lead. It is hot from {@link #HOT_LEAD} on. */
+    long vote(long advertiserId, long adId) {
         votes++;
         long hash = HashCommon.murmurHash3(HashCommon.mix(advertiserId) + adId);
         long first = vote((int) hash & (ROW_CELLS - 1), advertiserId, adId);
         long second = vote(ROW_CELLS + ((int) (hash >>> ROW_BITS) & (ROW_CELLS - 1)), advertiserId, adId);
-        return Math.max(first, second) >= HOT_LEAD;
+        return first - ((first - second) & ((first - second) >> (Long.SIZE - 1)));
     }
 
     /** Halves the past, so that an ad cools within a few ticks. */

@@ -84,7 +84,7 @@ class OpenBatchTest {
     @Test
     void flatTrafficHasNoHotAd() {
         for (int i = 0; i < 1_000_000; i++) {
-            assertThat(sketch.vote(7, 1 + random.nextInt(100_000))).isFalse();
+            assertThat(sketch.vote(7, 1 + random.nextInt(100_000))).isLessThan(HeavyHitters.HOT_LEAD);
         }
     }
 

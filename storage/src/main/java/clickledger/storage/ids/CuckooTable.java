@@ -25,6 +25,10 @@ final class CuckooTable {
     private final int groupBits;
     private @Nullable Arena arena;
     private MemorySegment memory;
+
+    /** How many entries each line has. They lie apart, so that adding an entry never waits for a line to be fetched. */
+    private byte[] counts;
+
     private @Nullable CheckedFile file;
 
     /** Entries that found no room, each beneath the lower of its two lines. Empty unless many hashes are equal. */
@@ -33,10 +37,6 @@ final class CuckooTable {
     private long firstSegment;
     private int size;
 
-    /** Written so that the compiler keeps the reads that fetch cache lines. */
-    @SuppressWarnings("UnusedVariable")
-    private int touched;
-
     /** For the hashes of a range of that depth, and for segments from {@code firstSegment} on. */
     @SuppressWarnings("MustBeClosedChecker") // free() closes the arena.
     CuckooTable(int depth, int lines, int groupBits, long firstSegment) {
@@ -44,13 +44,14 @@ final class CuckooTable {
         this.lines = lines;
         this.groupBits = groupBits;
         this.firstSegment = firstSegment;
+        counts = new byte[lines];
         long bytes = (long) lines * Line.BYTES;
         arena = bytes > MAX_COLLECTED_BYTES ? Arena.ofShared() : null;
         memory = (arena == null ? Arena.ofAuto() : arena).allocate(bytes, Line.BYTES);
     }
 
     void locate(long hash, Prefetch into, int index) {
-        long first = firstLine(hash);
+        int first = firstLine(hash);
         into.set(index, memory, first, otherLine(first, fingerprint(hash)), fingerprint(hash));
     }
 
@@ -62,8 +63,8 @@ final class CuckooTable {
     /** Adds the segments before {@code endSegment} that may hold the hash, which has that place in its batch. */
     void search(long hash, long endSegment, Candidates into, int place) {
         int fingerprint = fingerprint(hash);
-        long first = firstLine(hash);
-        long second = otherLine(first, fingerprint);
+        int first = firstLine(hash);
+        int second = otherLine(first, fingerprint);
         if (file != null) {
             searchLine(load(file, first), fingerprint, endSegment, into, place);
             searchLine(load(file, second), fingerprint, endSegment, into, place);
@@ -80,17 +81,6 @@ final class CuckooTable {
         }
     }
 
-    /** Reads the lines that the slice will change, so that their cache misses overlap. */
-    void touch(IdSlice slice) {
-        long[] hashes = slice.present;
-        int sum = 0;
-        for (int i = 0; i < slice.count; i++) {
-            long first = firstLine(hashes[i]);
-            sum += Line.count(memory, first) + Line.count(memory, otherLine(first, fingerprint(hashes[i])));
-        }
-        touched = sum;
-    }
-
     /** Takes out the entries that the segment's duplicates make obsolete, unless they have expired. */
     void removeMoved(IdSlice slice, long segment, long firstLive) {
         for (int i = 0; i < slice.moves.size(); i++) {
@@ -102,27 +92,33 @@ final class CuckooTable {
         }
     }
 
-    /** The segment must be within reach of the tags: see {@link #groupsThrough}. */
+    /** The segment must be within reach of the tags: see {@link #groupsThrough}. It uses up the slice. */
     void addPresent(IdSlice slice, long segment) {
         long[] hashes = slice.present;
-        int added = slice.count;
-        for (int i = 0; i < added; i++) {
-            add(hashes[i], entry(hashes[i], segment));
+        int crowded = 0;
+        for (int i = 0; i < slice.count; i++) {
+            long hash = hashes[i];
+            int first = firstLine(hash);
+            int second = otherLine(first, fingerprint(hash));
+            // Which line is emptier can't be predicted, so it is chosen without a branch.
+            int line = first ^ ((first ^ second) & ((counts[second] - counts[first]) >> 31));
+            if (counts[line] < Line.ENTRIES) {
+                append(line, counts[line], entry(hash, segment));
+            } else {
+                hashes[crowded++] = hash;
+            }
         }
-        size += added;
+        // These wait, because a loop that calls nothing has the memory's checks made once.
+        for (int i = 0; i < crowded; i++) {
+            addToFullLines(hashes[i], entry(hashes[i], segment));
+        }
+        size += slice.count;
     }
 
-    private void add(long hash, int entry) {
-        long first = firstLine(hash);
-        long second = otherLine(first, entry & Line.FINGERPRINT_MASK);
-        int firstCount = Line.count(memory, first);
-        int secondCount = Line.count(memory, second);
-        // Which line is emptier can't be predicted, so it is chosen without a branch.
-        int secondIsEmptier = (secondCount - firstCount) >> 31;
-        int count = firstCount ^ ((firstCount ^ secondCount) & secondIsEmptier);
-        if (count < Line.ENTRIES) {
-            Line.append(memory, first ^ ((first ^ second) & secondIsEmptier), count, entry);
-        } else if (!displace(first, entry) && !displace(second, entry)) {
+    private void addToFullLines(long hash, int entry) {
+        int first = firstLine(hash);
+        int second = otherLine(first, fingerprint(hash));
+        if (!displace(first, entry) && !displace(second, entry)) {
             overflow.add(overflowed(first, second, entry));
         }
     }
@@ -130,10 +126,10 @@ final class CuckooTable {
     /** Takes out an entry that was added. Equal entries are interchangeable, so no other id loses its own. */
     private void remove(long hash, long segment) {
         int entry = entry(hash, segment);
-        long first = firstLine(hash);
-        long second = otherLine(first, entry & Line.FINGERPRINT_MASK);
+        int first = firstLine(hash);
+        int second = otherLine(first, entry & Line.FINGERPRINT_MASK);
         size--;
-        if (Line.remove(memory, first, entry) || Line.remove(memory, second, entry)) {
+        if (removeFrom(first, entry) || removeFrom(second, entry)) {
             return;
         }
         for (int i = 0; i < overflow.size(); i++) {
@@ -151,10 +147,10 @@ final class CuckooTable {
         if (expired <= 0) {
             return;
         }
-        for (long line = 0; line < memory.byteSize(); line += Line.BYTES) {
-            for (int index = Line.count(memory, line) - 1; index >= 0; index--) {
+        for (int line = 0; line < lines; line++) {
+            for (int index = counts[line] - 1; index >= 0; index--) {
                 if (groupOffset(Line.get(memory, line, index)) < expired) {
-                    Line.removeAt(memory, line, index);
+                    removeAt(line, index);
                     size--;
                 }
             }
@@ -186,6 +182,7 @@ final class CuckooTable {
             free();
         }
         memory = Arena.ofAuto().allocate(Line.BYTES);
+        counts = new byte[0];
     }
 
     void deleteSpill() {
@@ -214,17 +211,17 @@ final class CuckooTable {
     }
 
     long memoryBytes() {
-        return memory.byteSize();
+        return memory.byteSize() + counts.length;
     }
 
-    private void searchLine(long line, int fingerprint, long endSegment, Candidates into, int place) {
+    private void searchLine(int line, int fingerprint, long endSegment, Candidates into, int place) {
         if (Line.hasFingerprint(memory, line, fingerprint)) {
             addGroups(line, fingerprint, endSegment, into, place);
         }
     }
 
-    private void addGroups(long line, int fingerprint, long endSegment, Candidates into, int place) {
-        for (int index = Line.count(memory, line) - 1; index >= 0; index--) {
+    private void addGroups(int line, int fingerprint, long endSegment, Candidates into, int place) {
+        for (int index = 0; index < Line.ENTRIES; index++) {
             int entry = Line.get(memory, line, index);
             if ((entry & Line.FINGERPRINT_MASK) == fingerprint) {
                 addGroup(entry, endSegment, into, place);
@@ -241,19 +238,40 @@ final class CuckooTable {
     }
 
     /** Copies a spilled line into the one line of memory that is left, and returns where it is. */
-    private long load(CheckedFile from, long line) {
-        MemorySegment.copy(from.read(line, Line.BYTES), 0, memory, JAVA_BYTE, 0, Line.BYTES);
+    private int load(CheckedFile from, int line) {
+        MemorySegment.copy(from.read((long) line * Line.BYTES, Line.BYTES), 0, memory, JAVA_BYTE, 0, Line.BYTES);
         return 0;
     }
 
+    private void append(int line, int count, int entry) {
+        Line.set(memory, line, count, entry);
+        counts[line] = (byte) (count + 1);
+    }
+
+    private boolean removeFrom(int line, int entry) {
+        for (int index = counts[line] - 1; index >= 0; index--) {
+            if (Line.get(memory, line, index) == entry) {
+                removeAt(line, index);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void removeAt(int line, int index) {
+        int last = --counts[line];
+        Line.set(memory, line, index, Line.get(memory, line, last));
+        Line.set(memory, line, last, 0);
+    }
+
     /** Makes room in a full line by moving one of its entries to that entry's other line. */
-    private boolean displace(long line, int entry) {
+    private boolean displace(int line, int entry) {
         for (int index = Line.ENTRIES - 1; index >= 0; index--) {
             int resident = Line.get(memory, line, index);
-            long other = otherLine(line, resident & Line.FINGERPRINT_MASK);
-            int count = Line.count(memory, other);
+            int other = otherLine(line, resident & Line.FINGERPRINT_MASK);
+            int count = counts[other];
             if (count < Line.ENTRIES) {
-                Line.append(memory, other, count, resident);
+                append(other, count, resident);
                 Line.set(memory, line, index, entry);
                 return true;
             }
@@ -269,25 +287,25 @@ final class CuckooTable {
         return ((int) (segment >> groupBits) & (Line.TAGS - 1)) << Line.FINGERPRINT_BITS | fingerprint(hash);
     }
 
-    private long firstLine(long hash) {
+    private int firstLine(long hash) {
         return lineOf((int) (hash << depth >>> Integer.SIZE));
     }
 
     /** Applied twice it gives the first line again, so an entry can be moved without its id. */
-    private long otherLine(long line, int fingerprint) {
-        long other = lineOf(fingerprint * 0x9E3779B9) - line;
-        return other + ((other >> 63) & ((long) lines * Line.BYTES));
+    private int otherLine(int line, int fingerprint) {
+        int other = lineOf(fingerprint * 0x9E3779B9) - line;
+        return other + ((other >> 31) & lines);
     }
 
-    private long lineOf(int fraction) {
-        return ((Integer.toUnsignedLong(fraction) * lines) >>> Integer.SIZE) * Line.BYTES;
+    private int lineOf(int fraction) {
+        return (int) ((Integer.toUnsignedLong(fraction) * lines) >>> Integer.SIZE);
     }
 
     private static int fingerprint(long hash) {
         return Math.max(1, (int) (hash >>> IdHash.SPARE_BITS) & Line.FINGERPRINT_MASK);
     }
 
-    private static long overflowed(long first, long second, int entry) {
-        return Math.min(first, second) << Integer.SIZE | entry;
+    private static long overflowed(int first, int second, int entry) {
+        return (long) Math.min(first, second) << Integer.SIZE | entry;
     }
 }

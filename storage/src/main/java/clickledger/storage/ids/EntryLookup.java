@@ -2,6 +2,7 @@ package clickledger.storage.ids;
 
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.clicks.ItemStatus;
+import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.Repeats;
@@ -40,10 +41,10 @@ final class EntryLookup implements IdIndex.Lookup {
     @SuppressWarnings("UnusedVariable")
     private long touched;
 
-    EntryLookup(IdHash hash, Segments segments, FingerprintTable table) {
+    EntryLookup(IdHash hash, Segments segments, IdFinder finder) {
         this.hash = hash;
         this.segments = segments;
-        finder = new IdFinder(segments, table);
+        this.finder = finder;
     }
 
     EntryLookup of(AttemptRows attempts, long entryStampMs) {
@@ -78,7 +79,7 @@ final class EntryLookup implements IdIndex.Lookup {
     }
 
     @Override
-    public @Nullable KnownClick clickOf(String clickId) {
+    public @Nullable KnownClick clickOf(String clickId, @Nullable FiledClick filed) {
         byte[] id = ClickIds.pack(clickId);
         long idHash = hash.of(id, 0);
         int place = latest.get(idHash, id, 0, bytes, offsets);
@@ -87,10 +88,7 @@ final class EntryLookup implements IdIndex.Lookup {
             click.next();
             return KnownClick.of(click, stampMs);
         }
-        hashes[0] = idHash;
-        finder.prepare(hashes, 1);
-        IdFinder.Latest stored = finder.latest(0, id, 0, stampMs);
-        return stored != null && stored.withinHorizon() ? finder.clickOf(stored, idHash, id) : null;
+        return finder.clickOf(idHash, id, stampMs, filed);
     }
 
     private void lookUp(int row, int place) {

@@ -206,7 +206,6 @@ final class FingerprintTable {
                 rebuild(part, part.ids() + Math.max(coming, slice.count));
                 return;
             }
-            table.touch(slice);
             synchronized (searching) {
                 table.removeMoved(slice, number, live.first());
                 table.addPresent(slice, number);

@@ -1,9 +1,11 @@
 package clickledger.storage.ids;
 
 import clickledger.core.clicks.ClickRules;
+import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,44 @@ final class IdFinder {
     /** For the packed id whose hash has that place in the batch. Null if no live segment has a valid attempt of it. */
     @Nullable
     Latest latest(int place, byte[] id, int idOffset, long stampMs) {
+        return latestAfter(-1, place, id, idOffset, stampMs);
+    }
+
+    /** The id's click, if it has a valid attempt within the horizon and the click's segment is still kept. */
+    @Nullable
+    KnownClick clickOf(long hash, byte[] id, long stampMs, @Nullable FiledClick filed) {
+        prepare(new long[] {hash}, 1);
+        Latest latest = latestAfter(filed == null ? -1 : filed.segment(), 0, id, 0, stampMs);
+        if (latest == null) {
+            return filed != null && isWithinHorizon(filed.lastAttemptMs(), stampMs) ? filed.click() : null;
+        }
+        for (long number = latest.segment(); latest.withinHorizon() && number >= segments.firstKept(); ) {
+            SegmentBuffer inMemory = segments.buffer(number);
+            if (inMemory == null) {
+                return Segments.clickOf(segments.rolled(), number, hash, ClickIds.unpack(id, 0));
+            }
+            int origin = inMemory.originOf(inMemory.latestRow(hash, id, 0));
+            if (origin >= 0) {
+                BufferedRows rows = inMemory.view();
+                return KnownClick.of(rows.attemptAt(origin), rows.stampAt(origin));
+            }
+            number += origin;
+        }
+        return null;
+    }
+
+    /** Gives the live segments that the table names for the hash and that are no longer in memory, newest first. */
+    void forEachFiledCandidate(long hash, Consumer<Segment> action) {
+        table.search(new long[] {hash}, 1, candidates);
+        for (int i = 0; i < candidates.count(0); i++) {
+            long number = candidates.segment(0, i);
+            if (number >= segments.firstLive() && segments.buffer(number) == null) {
+                action.accept(segments.get(number));
+            }
+        }
+    }
+
+    private @Nullable Latest latestAfter(long afterSegment, int place, byte[] id, int idOffset, long stampMs) {
         SegmentBuffer open = segments.open();
         int row = open.latestRow(hashes[place], id, idOffset);
         if (row != RowTable.NO_ROW) {
@@ -53,30 +93,11 @@ final class IdFinder {
         }
         for (int i = 0; i < candidates.count(place) && found == null; i++) {
             long number = candidates.segment(place, i);
-            if (number >= segments.firstLive() && number < firstUntabled) {
+            if (number > afterSegment && number >= segments.firstLive() && number < firstUntabled) {
                 found = latestIn(number, hashes[place], id, idOffset, stampMs);
             }
         }
         return found;
-    }
-
-    /** The click that the attempt is or repeats. Null if that is older than every kept segment. */
-    @Nullable
-    KnownClick clickOf(Latest attempt, long hash, byte[] id) {
-        long number = attempt.segment();
-        while (number >= segments.firstKept()) {
-            SegmentBuffer inMemory = segments.buffer(number);
-            if (inMemory == null) {
-                return segments.clickOf(number, hash, ClickIds.unpack(id, 0));
-            }
-            int origin = inMemory.originOf(inMemory.latestRow(hash, id, 0));
-            if (origin >= 0) {
-                BufferedRows rows = inMemory.view();
-                return KnownClick.of(rows.attemptAt(origin), rows.stampAt(origin));
-            }
-            number += origin;
-        }
-        return null;
     }
 
     private @Nullable Latest latestIn(long number, long hash, byte[] id, int idOffset, long stampMs) {

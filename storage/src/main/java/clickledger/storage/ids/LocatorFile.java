@@ -71,15 +71,17 @@ final class LocatorFile implements Locator {
         }
     }
 
-    /** Adds the rows that are the last valid attempt in the segment of some id with this hash. */
-    void latestRows(long hash, LongArrayList into) {
+    /** The rows that are the last valid attempt in the segment of some id with this hash. */
+    List<Match> latest(long hash) {
+        List<Match> matches = new ArrayList<>();
         byte[] entries = readBucket(HashRange.top(hash, bucketBits));
         for (int at = 0; at < entries.length; at += ENTRY_BYTES) {
             long entry = entryAt(entries, at);
             if (hasHash(entry, hash) && kindOf(entry) <= LATEST_DUPLICATE) {
-                into.add(valueOf(entry));
+                matches.add(new Match(valueOf(entry), decisionOf(false, kindOf(entry))));
             }
         }
+        return matches;
     }
 
     /** Adds the rising rows of the clicks with this hash, and how far back ids with it had their previous attempts. */

@@ -2,12 +2,12 @@ package clickledger.storage.ids;
 
 /**
  * The sizes at which the parts of the {@link FingerprintTable} are built. Every growth inserts all of a part's ids
- * again. Steps of 1.3 keep memory under 4 bytes an id, and insert each id four more times.
+ * again. Steps of 1.4 keep memory under 4 bytes an id, and insert each id about three more times.
  */
 final class PartSize {
     static final int MIN_LINES = 16;
 
-    private static final double GROWTH = 1.3;
+    private static final double GROWTH = 1.4;
 
     /** The most that a build may leave, as a share of all entries. */
     private static final double BUILT_LOAD = 0.90;

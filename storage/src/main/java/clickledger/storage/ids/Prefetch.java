@@ -9,15 +9,15 @@ import java.lang.foreign.MemorySegment;
  */
 final class Prefetch {
     private final MemorySegment[] memories = new MemorySegment[AttemptColumns.CAPACITY];
-    private final long[] firstLines = new long[AttemptColumns.CAPACITY];
-    private final long[] secondLines = new long[AttemptColumns.CAPACITY];
+    private final int[] firstLines = new int[AttemptColumns.CAPACITY];
+    private final int[] secondLines = new int[AttemptColumns.CAPACITY];
     private final int[] fingerprints = new int[AttemptColumns.CAPACITY];
 
     /** Written so that the compiler keeps the reads. */
     @SuppressWarnings("UnusedVariable")
     private long touched;
 
-    void set(int index, MemorySegment memory, long firstLine, long secondLine, int fingerprint) {
+    void set(int index, MemorySegment memory, int firstLine, int secondLine, int fingerprint) {
         fingerprints[index] = fingerprint;
         memories[index] = memory;
         firstLines[index] = firstLine;
@@ -27,7 +27,7 @@ final class Prefetch {
     void read(int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += Line.count(memories[i], firstLines[i]) + Line.count(memories[i], secondLines[i]);
+            sum += Line.touch(memories[i], firstLines[i]) + Line.touch(memories[i], secondLines[i]);
         }
         touched = sum;
     }

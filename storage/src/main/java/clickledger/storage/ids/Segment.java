@@ -3,6 +3,8 @@ package clickledger.storage.ids;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.Decision;
+import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.ids.SegmentInfo;
@@ -11,6 +13,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClickIds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,14 +81,28 @@ final class Segment implements RawSegment {
         if (inMemory != null) {
             return inMemory.latestRow(hash, id, idOffset);
         }
-        LongArrayList rows = new LongArrayList();
-        residentLocator().latestRows(hash, rows);
-        for (int i = 0; i < rows.size(); i++) {
-            if (archived().idAt(info.firstPosition() + rows.getLong(i)).equals(ClickIds.unpack(id, idOffset))) {
-                return (int) rows.getLong(i);
+        for (Match match : residentLocator().latest(hash)) {
+            if (archived().idAt(info.firstPosition() + match.row()).equals(ClickIds.unpack(id, idOffset))) {
+                return match.row();
             }
         }
         return RowTable.NO_ROW;
+    }
+
+    /** What the files say of the id, if it has a valid attempt here. {@code kept} are all segments up to this one. */
+    @Nullable
+    FiledClick filedClick(long hash, String clickId, List<Segment> kept) {
+        for (Match match : residentLocator().latest(hash)) {
+            ArchivedRows.Reader reader = archived();
+            long position = info.firstPosition() + match.row();
+            if (reader.idAt(position).equals(clickId)) {
+                KnownClick click = match.decision() == Decision.CLICK
+                        ? reader.clickAt(position)
+                        : Segments.clickOf(kept, info.number(), hash, clickId);
+                return new FiledClick(info.number(), reader.stampAt(position), click);
+            }
+        }
+        return null;
     }
 
     long stampAt(int row) {

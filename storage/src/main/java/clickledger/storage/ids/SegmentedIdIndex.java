@@ -1,6 +1,7 @@
 package clickledger.storage.ids;
 
 import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.IdCheckpoint;
 import clickledger.core.ids.IdHistory;
 import clickledger.core.ids.IdIndex;
@@ -11,9 +12,11 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -40,6 +43,7 @@ public final class SegmentedIdIndex implements IdIndex {
     private final ArchivedRows archive;
     private final Segments segments;
     private final FingerprintTable table;
+    private final IdFinder finder;
     private final EntryLookup lookup;
     private final AttemptColumns rows = new AttemptColumns();
     private @Nullable Format1Size format1Size;
@@ -57,7 +61,8 @@ public final class SegmentedIdIndex implements IdIndex {
         segments = new Segments(files, archive, state, bufferBudgetBytes);
         table = new FingerprintTable(
                 segments.live(), files, settings.memoryBudgetBytes() - bufferBudgetBytes, settings.maxPartLines());
-        lookup = new EntryLookup(hash, segments, table);
+        finder = new IdFinder(segments, table);
+        lookup = new EntryLookup(hash, segments, finder);
     }
 
     /**
@@ -117,13 +122,23 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
+    public @Nullable Supplier<Map<String, FiledClick>> readAhead(List<String> clickIds) {
+        ReadAhead reads = new ReadAhead(segments.rolled());
+        for (String clickId : clickIds) {
+            long idHash = hash.of(ClickIds.pack(clickId), 0);
+            finder.forEachFiledCandidate(idHash, segment -> reads.add(clickId, idHash, segment));
+        }
+        return reads.isEmpty() ? null : reads;
+    }
+
+    @Override
     public void appendVerdict(Verdict verdict, long stampMs) {
         segments.open().appendVerdict(verdict, stampMs);
     }
 
     @Override
     public @Nullable KnownClick find(String clickId, long stampMs) {
-        return lookUp(new AttemptRows(new byte[0]), stampMs).clickOf(clickId);
+        return lookUp(new AttemptRows(new byte[0]), stampMs).clickOf(clickId, null);
     }
 
     @Override

@@ -91,10 +91,11 @@ final class Segments {
 
     /**
      * The click of an id that has a valid attempt in this segment, which is no longer in memory. A duplicate stores
-     * nothing of its click, so this follows the id's moves back. Null if the click is older than every kept segment.
+     * nothing of its click, so this follows the id's moves back. Null if the click is older than every kept segment. For any thread.
      */
     @Nullable
-    KnownClick clickOf(long number, long hash, String clickId) {
+    static KnownClick clickOf(List<Segment> kept, long number, long hash, String clickId) {
+        long firstKept = kept.getFirst().info().number();
         // Ids that share the hash add false leads. Newest first, the id's own click is still the first that is met.
         LongArrayList leads = LongArrayList.of(number);
         long asked = Long.MAX_VALUE;
@@ -103,7 +104,7 @@ final class Segments {
             long next = leads.popLong();
             if (next >= firstKept && next < asked) {
                 asked = next;
-                KnownClick click = get(next).latestClick(hash, clickId, leads);
+                KnownClick click = kept.get((int) (next - firstKept)).latestClick(hash, clickId, leads);
                 if (click != null) {
                     return click;
                 }

@@ -17,6 +17,7 @@ final class Run {
     private static final int MAX_HELD_DIRECTORY_BYTES = 4 << 20;
 
     private static final int BUCKETS_PER_SCAN_READ = 64;
+    private static final int WAITING_PER_READ = 4096;
 
     private final RunInfo info;
     private final CheckedFile file;
@@ -63,9 +64,12 @@ final class Run {
 
     void addWaitingTo(WaitingIds waiting) {
         long at = info.directoryAt() + Buckets.directoryBytes(info.buckets());
-        ByteBuffer pairs = ByteBuffer.wrap(file.read(at, info.waiting() * RunWriter.WAITING_BYTES));
-        while (pairs.hasRemaining()) {
-            waiting.add(pairs.getInt(), pairs.getLong());
+        for (int done = 0; done < info.waiting(); done += WAITING_PER_READ) {
+            int bytes = Math.min(WAITING_PER_READ, info.waiting() - done) * RunWriter.WAITING_BYTES;
+            ByteBuffer pairs = ByteBuffer.wrap(file.read(at + (long) done * RunWriter.WAITING_BYTES, bytes));
+            while (pairs.hasRemaining()) {
+                waiting.add(pairs.getInt(), pairs.getLong());
+            }
         }
     }
 

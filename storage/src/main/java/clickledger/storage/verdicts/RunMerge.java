@@ -41,7 +41,8 @@ record RunMerge(List<Run> inputs) {
     }
 
     Run write(FileStore files, Hasher64 hasher) {
-        Merged merged = new Merged(inputs.stream().map(run -> run.scan(hasher)).toList());
+        Iterable<Item> merged =
+                () -> new Merged(inputs.stream().map(run -> run.scan(hasher)).toList());
         return new Run(files, RunWriter.write(files, span(), merged, items()));
     }
 

@@ -190,7 +190,7 @@ public final class RunVerdictStore implements VerdictStore {
         List<Item> items = new ArrayList<>(frozen.items.values());
         items.sort(Item.ORDER);
         RunInfo.Span span = new RunInfo.Span(frozen.number, frozen.number, frozen.oldestMs, frozen.newestMs);
-        return new Run(files, RunWriter.write(files, span, items.iterator(), items.size()));
+        return new Run(files, RunWriter.write(files, span, items, items.size()));
     }
 
     private void merge() {

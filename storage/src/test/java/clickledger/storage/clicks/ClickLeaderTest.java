@@ -4,19 +4,26 @@ import static clickledger.core.clicks.ItemStatus.ACCEPTED;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.Samples.click;
 import static clickledger.storage.clicks.Samples.coldClicks;
+import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.AdvanceClock;
+import clickledger.core.clicks.ItemStatus;
 import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -127,10 +134,10 @@ class ClickLeaderTest {
         shard.proposalResult = new CompletableFuture<>();
         StoreAttempts large = LoneShard.request(List.of(coldClicks("c", 10_000)));
         List<CompletableFuture<Stored>> answers = new ArrayList<>();
-        Stream.generate(() -> shard.send(large)).limit(100).forEach(answers::add);
+        Stream.generate(() -> shard.send(large)).limit(400).forEach(answers::add);
         assertThat(answers.getFirst()).isNotDone();
         assertThat(refusalOf(answers.getLast())).isEqualTo(Refusal.Code.OVERLOADED);
-        assertThat(shard.status().queuedBytes()).isLessThan(9 << 20);
+        assertThat(shard.status().queuedBytes()).isLessThan(33 << 20);
     }
 
     @Test
@@ -206,6 +213,53 @@ class ClickLeaderTest {
         assertThat(shard.checkpoint).isNotNull();
         assertThat(shard.store(first)).doesNotContain(ACCEPTED);
         assertThat(shard.netClicks()).isEqualTo(40_000);
+    }
+
+    @Test
+    void aDamagedFileRefusesTheWriteThatNeedsItAndStopsTheReplica() {
+        shard.store(coldClicks("a", 20_000));
+        shard.settle();
+        shard.restart();
+        shard.settle();
+        shard.files().list().stream()
+                .filter(name -> name.endsWith(".parquet"))
+                .forEach(name -> Arrays.fill(shard.files().bytes(name), (byte) 0));
+        int entries = shard.log.size();
+
+        CompletableFuture<Stored> answer = shard.send(new StoreVerdicts(List.of(voidOf("v1", "a7", null))));
+
+        assertThatThrownBy(shard::settle).isInstanceOf(DamagedFileException.class);
+        assertThat(Refusal.of(answer.exceptionNow()).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
+        assertThat(shard.log).hasSize(entries);
+    }
+
+    @Test
+    void clicksPassABurstOfVerdictsAndNoneOfItIsRefused() {
+        List<CompletableFuture<Stored>> burst = IntStream.range(0, 100)
+                .mapToObj(request -> IntStream.range(0, 1000)
+                        .mapToObj(i -> voidOf("v1", request + "-" + i, null))
+                        .toList())
+                .map(verdicts -> shard.send(new StoreVerdicts(verdicts)))
+                .toList();
+        assertThat(shard.status().queuedBytes()).isGreaterThan(10 << 20);
+
+        CompletableFuture<Boolean> passed =
+                shard.send(oneClick).thenApply(_ -> !burst.get(10).isDone());
+
+        assertThat(shard.await(passed)).isTrue();
+        burst.forEach(
+                answer -> assertThat(LoneShard.statuses(shard.await(answer))).containsOnly(ItemStatus.PENDING));
+    }
+
+    @Test
+    void findingsHoldOnlyWhereTheyWereFound() {
+        shard.call(oneClick);
+        shard.log.add(shard.log.getLast());
+
+        shard.restart();
+
+        assertThat(shard.status().counters().duplicates()).isOne();
+        assertThat(shard.netClicks()).isOne();
     }
 
     private Refusal.Code refusalOf(CompletableFuture<?> answer) {

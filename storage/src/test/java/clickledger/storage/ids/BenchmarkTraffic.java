@@ -98,7 +98,7 @@ final class BenchmarkTraffic {
                 text.length(),
                 1 + fields.nextInt(400_000),
                 1 + fields.nextInt(3_000_000),
-                stampOf(id) - ageMs,
+                stampMs - ageMs,
                 50_000 + fields.nextInt(2_000_000),
                 source,
                 source.length);

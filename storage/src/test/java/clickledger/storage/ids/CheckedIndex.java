@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.Decision;
+import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.IdCheckpoint;
 import clickledger.core.ids.IdHistory.ClickKey;
 import clickledger.core.ids.IdIndex;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Drives an index beside a model made of hash maps, and fails at the first answer that differs. */
@@ -39,6 +41,10 @@ final class CheckedIndex implements AutoCloseable {
     private final Map<String, Long> lastAttemptsMs = new HashMap<>();
     private final Map<String, List<StoredAttempt>> stories = new HashMap<>();
     private final Map<ClickKey, StoredAttempt> clicks = new HashMap<>();
+
+    /** Whatever was ever read ahead. However stale it is, it must change no answer. */
+    private final Map<String, FiledClick> filed = new HashMap<>();
+
     private final List<Object> log = new ArrayList<>();
     private long rolled;
     private long archived;
@@ -75,7 +81,7 @@ final class CheckedIndex implements AutoCloseable {
                         .toArray(),
                 repeats.duplicates());
         for (Attempt attempt : attempts.subList(0, Math.min(20, attempts.size()))) {
-            checkClick(attempt.clickId(), lookup.clickOf(attempt.clickId()));
+            checkClick(attempt.clickId(), lookup.clickOf(attempt.clickId(), filed.get(attempt.clickId())));
         }
         index.appendAttempts(new AttemptRows(packed), nowMs, repeats, _ -> {});
         if (index.openIsFull()) {
@@ -123,6 +129,11 @@ final class CheckedIndex implements AutoCloseable {
 
     void checkFind(String id) {
         checkClick(id, index.find(id, nowMs));
+        checkClick(id, index.lookUp(new AttemptRows(new byte[0]), nowMs).clickOf(id, filed.get(id)));
+        Supplier<Map<String, FiledClick>> reads = index.readAhead(List.of(id));
+        if (reads != null) {
+            filed.putAll(reads.get());
+        }
     }
 
     void checkAllIds() {

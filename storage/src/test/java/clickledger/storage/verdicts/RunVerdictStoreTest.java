@@ -15,6 +15,7 @@ import clickledger.core.verdicts.VerdictStore;
 import clickledger.testkit.ManualLoop;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,22 @@ class RunVerdictStoreTest {
     }
 
     @Test
+    void noWaitingIdIsLostOnceThereAreTooManyToCount() {
+        WaitingDay day = new WaitingDay();
+        int[] fingerprints = new Random(1)
+                .ints()
+                .distinct()
+                .limit(WaitingDay.MAX_COUNTED + 1000)
+                .toArray();
+        Arrays.stream(fingerprints).forEach(day::add);
+        day.add(fingerprints[0]);
+        day.remove(fingerprints[0]);
+
+        assertThat(Arrays.stream(fingerprints).allMatch(day::contains)).isTrue();
+        assertThat(new Random(2).ints(10_000).filter(day::contains).count()).isLessThan(200);
+    }
+
+    @Test
     void aRunAnswersTheSameWithItsDirectoryLeftInTheFile() {
         Hasher64 hasher = Hashing.komihash5_0(KEY);
         List<Item> items = IntStream.range(0, 1000)
@@ -124,7 +141,7 @@ class RunVerdictStoreTest {
                 .map(id -> new Item(hasher.hashBytesToLong(id), id, NOT_WAITING, id))
                 .sorted(Item.ORDER)
                 .toList();
-        RunInfo info = RunWriter.write(files, new RunInfo.Span(0, 0, nowMs, nowMs), items.iterator(), items.size());
+        RunInfo info = RunWriter.write(files, new RunInfo.Span(0, 0, nowMs, nowMs), items, items.size());
         Run run = new Run(files, info, 0);
         assertThat(items)
                 .allSatisfy(item ->

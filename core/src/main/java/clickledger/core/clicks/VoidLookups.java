@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.IdHistory;
 import clickledger.core.ids.IdHistory.ClickKey;
 import clickledger.core.ids.IdIndex;
@@ -14,24 +15,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** Finds, off the loop, the clicks that voids name and that may have left the horizon. */
-record OldClicks(IdIndex ids, Loop loop) {
+/** Finds, off the loop, the clicks of voids that only files hold, so that no click waits behind those reads. */
+record VoidLookups(IdIndex ids, Loop loop) {
+    /** {@code filed} spares the lookup of the group's entry its reads. It is not logged. */
+    record Result(Writes.VerdictGroup group, Map<String, FiledClick> filed) {}
 
     /** {@code stampMs} is the stamp that this replica has applied. The future completes on the loop. */
-    CompletableFuture<Writes.VerdictGroup> lookUp(List<Verdict> verdicts, long stampMs) {
-        Map<Integer, ClickKey> keys = new LinkedHashMap<>();
+    CompletableFuture<Result> lookUp(List<Verdict> verdicts, long stampMs) {
+        Map<Integer, ClickKey> old = new LinkedHashMap<>();
+        List<String> recent = new ArrayList<>();
         for (int i = 0; i < verdicts.size(); i++) {
             Verdict verdict = verdicts.get(i);
             if (Writes.VerdictGroup.needsLookup(verdict, stampMs)) {
-                keys.put(i, new ClickKey(verdict.clickId(), Objects.requireNonNull(verdict.eventTimeMs())));
+                old.put(i, new ClickKey(verdict.clickId(), Objects.requireNonNull(verdict.eventTimeMs())));
+            } else if (verdict.action() == Verdict.Action.VOID) {
+                recent.add(verdict.clickId());
             }
         }
-        if (keys.isEmpty()) {
-            return CompletableFuture.completedFuture(new Writes.VerdictGroup(verdicts, stampMs, List.of()));
+        Supplier<Map<String, FiledClick>> reads = ids.readAhead(recent);
+        if (old.isEmpty() && reads == null) {
+            return CompletableFuture.completedFuture(
+                    new Result(new Writes.VerdictGroup(verdicts, stampMs, List.of()), Map.of()));
         }
         IdHistory history = ids.history();
-        return loop.background(() -> new Writes.VerdictGroup(verdicts, stampMs, find(history, keys)));
+        return loop.background(() -> new Result(
+                new Writes.VerdictGroup(verdicts, stampMs, find(history, old)),
+                reads == null ? Map.of() : reads.get()));
     }
 
     private static List<Writes.Found> find(IdHistory history, Map<Integer, ClickKey> keys) {

@@ -1,0 +1,108 @@
+package clickledger.core.clicks;
+
+import clickledger.core.ids.Repeats;
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.ByteWriter;
+import clickledger.core.model.Verdict;
+import clickledger.core.model.VerdictRows;
+import clickledger.core.verdicts.Charge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+
+/**
+ * {@link Writes} in an entry of format 2: their components in order, as variable-length integers, each list after its
+ * length. As CBOR, one verdict in a hundred attempts cost every replica as much as parsing the attempts.
+ */
+final class WritesCodec {
+    private WritesCodec() {}
+
+    static byte[] encode(Writes writes) {
+        ByteWriter out = new ByteWriter(256);
+        out.writeSigned(writes.stampMs());
+        out.writeByte(writes.tick() ? 1 : 0);
+        out.writeUnsigned(writes.verdicts().size());
+        for (Writes.VerdictGroup group : writes.verdicts()) {
+            out.writeUnsigned(group.verdicts().size());
+            group.verdicts().forEach(verdict -> VerdictRows.append(out, verdict));
+            out.writeSigned(group.lookedUpAtMs());
+            write(out, group.found());
+        }
+        out.writeUnsigned(writes.delivered().length);
+        for (long number : writes.delivered()) {
+            out.writeUnsigned(number);
+        }
+        Findings findings = Objects.requireNonNull(writes.findings());
+        out.writeUnsigned(findings.position());
+        out.writeUnsigned(findings.segment());
+        out.writeSigned(findings.stampMs());
+        write(out, findings.repeats().duplicates());
+        write(out, findings.repeats().previous());
+        write(out, findings.repeats().outlived());
+        write(out, findings.clicks());
+        return out.toArray();
+    }
+
+    static Writes decode(ByteReader in) {
+        long stampMs = in.readSigned();
+        boolean tick = in.readByte() != 0;
+        List<Writes.VerdictGroup> groups = readList(in, WritesCodec::readGroup);
+        long[] delivered = new long[(int) in.readUnsigned()];
+        for (int i = 0; i < delivered.length; i++) {
+            delivered[i] = in.readUnsigned();
+        }
+        Findings findings = new Findings(
+                in.readUnsigned(),
+                in.readUnsigned(),
+                in.readSigned(),
+                new Repeats(readInts(in), readInts(in), readInts(in)),
+                readList(in, WritesCodec::readFound));
+        return new Writes(stampMs, tick, groups, delivered, findings);
+    }
+
+    private static void write(ByteWriter out, int[] values) {
+        out.writeUnsigned(values.length);
+        for (int value : values) {
+            out.writeSigned(value);
+        }
+    }
+
+    private static void write(ByteWriter out, List<Writes.Found> clicks) {
+        out.writeUnsigned(clicks.size());
+        for (Writes.Found found : clicks) {
+            out.writeUnsigned(found.index());
+            out.writeUnsigned(found.click().advertiserId());
+            out.writeUnsigned(found.click().adId());
+            out.writeUnsigned(found.click().eventTimeMs());
+            out.writeUnsigned(found.click().costMicros());
+        }
+    }
+
+    private static Writes.VerdictGroup readGroup(ByteReader in) {
+        List<Verdict> verdicts = readList(in, VerdictRows::read);
+        return new Writes.VerdictGroup(verdicts, in.readSigned(), readList(in, WritesCodec::readFound));
+    }
+
+    private static Writes.Found readFound(ByteReader in) {
+        return new Writes.Found(
+                (int) in.readUnsigned(),
+                new Charge(in.readUnsigned(), in.readUnsigned(), in.readUnsigned(), in.readUnsigned()));
+    }
+
+    private static int[] readInts(ByteReader in) {
+        int[] values = new int[(int) in.readUnsigned()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = (int) in.readSigned();
+        }
+        return values;
+    }
+
+    private static <T> List<T> readList(ByteReader in, Function<ByteReader, T> element) {
+        List<T> list = new ArrayList<>();
+        for (long left = in.readUnsigned(); left > 0; left--) {
+            list.add(element.apply(in));
+        }
+        return list;
+    }
+}
