@@ -80,6 +80,23 @@ class ArchiveProtocolTest {
     }
 
     @Test
+    void theLogIsKeptUntilTheRowsAreListedAndHeld() {
+        cannotFetch.addAll(List.of(1, 2, 3));
+        fill(2);
+        scheduler.runFor(5000);
+        assertThat(world.group(SHARD).members())
+                .allMatch(member -> member.disk().checkpoint() == null);
+
+        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(Node::start);
+        cannotFetch.clear();
+
+        assertEveryNodeHoldsExactlyTheListedFiles(2);
+        assertThat(world.group(SHARD).members())
+                .allMatch(member -> member.disk().checkpoint() != null);
+    }
+
+    @Test
     void aReplicaThatCannotCopyWritesTheListedFileItself() {
         cannotFetch.add(3);
         fill(3);

@@ -16,8 +16,6 @@ public final class ClickIds {
 
     private static final int UUID_LENGTH = 36;
     private static final int UUID_BYTES = 16;
-    private static final int[] UUID_PAIRS = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
-    private static final byte[] DIGITS = "0123456789abcdef".getBytes(US_ASCII);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
@@ -59,13 +57,30 @@ public final class ClickIds {
     /** The value of eight lower-case hexadecimal digits, or -1: they must be what their values are written as. */
     private static long hexValue(long characters) {
         long digits = ((characters & 0xF * EACH_BYTE) + 9 * (characters >>> 6 & EACH_BYTE)) & 0xF * EACH_BYTE;
-        long letters = (digits + 6 * EACH_BYTE) >>> 4 & EACH_BYTE;
-        if (digits + '0' * EACH_BYTE + ('a' - '0' - 10) * letters != characters) {
+        if (charactersOf(digits) != characters) {
             return -1;
         }
         long bytes = (digits | digits >>> 4) & 0x00FF_00FF_00FF_00FFL;
         long shorts = (bytes | bytes >>> 8) & 0x0000_FFFF_0000_FFFFL;
         return (shorts | shorts >>> 16) & 0xFFFF_FFFFL;
+    }
+
+    private static void putTwoGroups(byte[] text, int at, long characters) {
+        INTS.set(text, at, (int) (characters >>> 32));
+        INTS.set(text, at + 5, (int) characters);
+    }
+
+    /** The eight characters of a 32-bit value. */
+    private static long hexDigits(long value) {
+        long shorts = (value | value << 16) & 0x0000_FFFF_0000_FFFFL;
+        long bytes = (shorts | shorts << 8) & 0x00FF_00FF_00FF_00FFL;
+        return charactersOf((bytes | bytes << 4) & 0xF * EACH_BYTE);
+    }
+
+    /** Takes one digit in each byte. */
+    private static long charactersOf(long digits) {
+        long letters = (digits + 6 * EACH_BYTE) >>> 4 & EACH_BYTE;
+        return digits + '0' * EACH_BYTE + ('a' - '0' - 10) * letters;
     }
 
     public static byte[] pack(String clickId) {
@@ -87,12 +102,13 @@ public final class ClickIds {
             System.arraycopy(packed, offset + 1, into, intoOffset, tag);
             return tag;
         }
+        long high = (long) LONGS.get(packed, offset + 1);
+        long low = (long) LONGS.get(packed, offset + 1 + Long.BYTES);
+        LONGS.set(into, intoOffset, hexDigits(high >>> 32));
+        putTwoGroups(into, intoOffset + 9, hexDigits(high & 0xFFFF_FFFFL));
+        putTwoGroups(into, intoOffset + 19, hexDigits(low >>> 32));
+        LONGS.set(into, intoOffset + 28, hexDigits(low & 0xFFFF_FFFFL));
         into[intoOffset + 8] = into[intoOffset + 13] = into[intoOffset + 18] = into[intoOffset + 23] = '-';
-        for (int i = 0; i < UUID_BYTES; i++) {
-            int value = packed[offset + 1 + i];
-            into[intoOffset + UUID_PAIRS[i]] = DIGITS[value >> 4 & 0xF];
-            into[intoOffset + UUID_PAIRS[i] + 1] = DIGITS[value & 0xF];
-        }
         return UUID_LENGTH;
     }
 

@@ -14,12 +14,12 @@ final class AttemptTable {
     static final List<Column> SCHEMA = List.of(
             Column.integer("position"),
             Column.integer("stamp_ms"),
-            Column.text("click_id").asKey(),
+            new Column("click_id", Column.Kind.KEY, false),
             Column.integer("advertiser_id"),
             Column.integer("ad_id"),
             Column.integer("event_time_ms"),
             Column.integer("cost_micros"),
-            Column.text("source").orNull());
+            new Column("source", Column.Kind.LABEL, true));
 
     static final int POSITION = 0;
     static final int STAMP = 1;

@@ -9,47 +9,52 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.Type;
 
-/**
- * One column of a flat Parquet schema: a 64-bit integer or UTF-8 text.
- *
- * @param key whether the id index reads single values of it at the rate of retries
- */
-record Column(String name, boolean text, boolean optional, boolean key) {
+/** One column of a flat Parquet schema: a 64-bit integer or UTF-8 text. */
+record Column(String name, Kind kind, boolean optional) {
+    enum Kind {
+        INTEGER,
+        TEXT,
+        /** Text of which the id index reads single values, at the rate of retries. */
+        KEY,
+        /** Text that usually has few distinct values. */
+        LABEL
+    }
+
     static Column integer(String name) {
-        return new Column(name, false, false, false);
+        return new Column(name, Kind.INTEGER, false);
     }
 
     static Column text(String name) {
-        return new Column(name, true, false, false);
+        return new Column(name, Kind.TEXT, false);
     }
 
     Column orNull() {
-        return new Column(name, text, true, key);
+        return new Column(name, kind, true);
     }
 
-    Column asKey() {
-        return new Column(name, text, optional, true);
+    boolean isText() {
+        return kind != Kind.INTEGER;
     }
 
     Type type() {
-        return text ? Type.BYTE_ARRAY : Type.INT64;
+        return isText() ? Type.BYTE_ARRAY : Type.INT64;
     }
 
-    /** Neither encoding has a dictionary, so any page can be read alone. */
+    /** Of the pages that use no dictionary. */
     Encoding encoding() {
-        return text ? Encoding.DELTA_LENGTH_BYTE_ARRAY : Encoding.DELTA_BINARY_PACKED;
+        return isText() ? Encoding.DELTA_LENGTH_BYTE_ARRAY : Encoding.DELTA_BINARY_PACKED;
     }
 
     /** Bit-packed deltas leave zstd nothing to find. */
     CompressionCodec codec() {
-        return text ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
+        return isText() ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
     }
 
     SchemaElement schemaElement() {
         SchemaElement element = new SchemaElement(name)
                 .setType(type())
                 .setRepetition_type(optional ? FieldRepetitionType.OPTIONAL : FieldRepetitionType.REQUIRED);
-        return text
+        return isText()
                 ? element.setConverted_type(ConvertedType.UTF8).setLogicalType(LogicalType.STRING(new StringType()))
                 : element;
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.column.values.ValuesReader;
+import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridValuesReader;
 import org.jspecify.annotations.Nullable;
 
@@ -17,30 +18,35 @@ final class Page {
     private final int firstRow;
     private final int rows;
     private final int valuesStart;
+    private final @Nullable Dictionary dictionary;
 
-    /** For a column that has nulls, the number of each row's value. */
+    /** Each row's value, by its number in the page or the dictionary. Absent if that is the row's own number. */
     private final int @Nullable [] valueOfRow;
 
-    private DeltaReader numbers;
+    private @Nullable DeltaReader numbers;
 
     /** Where each value of a text column starts, and the last ends. */
     private int @Nullable [] textBounds;
 
     /** @param bytes padded as {@link DeltaReader} needs */
-    Page(Column column, byte[] bytes, int offset, int firstRow, int rows) throws IOException {
+    Page(Column column, byte[] bytes, int offset, int firstRow, int rows, @Nullable Dictionary dictionary)
+            throws IOException {
         this.bytes = bytes;
         this.firstRow = firstRow;
         this.rows = rows;
-        if (column.optional()) {
+        this.dictionary = dictionary;
+        if (column.optional() || dictionary != null) {
             ByteBufferInputStream in =
                     ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes, offset, bytes.length - offset));
-            valueOfRow = readPresence(in, rows);
+            valueOfRow = column.optional() ? readPresence(in, rows) : new int[rows];
             valuesStart = offset + (int) in.position();
+            if (dictionary != null) {
+                readEntries(in, valueOfRow);
+            }
         } else {
             valueOfRow = null;
             valuesStart = offset;
         }
-        numbers = new DeltaReader(bytes, valuesStart);
     }
 
     boolean has(int row) {
@@ -52,17 +58,20 @@ final class Page {
     }
 
     long integer(int row) {
-        if (valueOf(row) < numbers.index()) {
+        if (numbers == null || valueOf(row) < numbers.index()) {
             numbers = new DeltaReader(bytes, valuesStart);
         }
         return numbers.advanceTo(valueOf(row));
     }
 
     String text(int row) {
+        int value = valueOf(row);
+        if (dictionary != null) {
+            return dictionary.text(value);
+        }
         if (textBounds == null) {
             textBounds = readTextBounds();
         }
-        int value = valueOf(row);
         return new String(bytes, textBounds[value], textBounds[value + 1] - textBounds[value], UTF_8);
     }
 
@@ -72,12 +81,13 @@ final class Page {
 
     /** A text page is its values' lengths, followed by all their bytes. */
     private int[] readTextBounds() {
-        int[] bounds = new int[numbers.count() + 1];
-        for (int value = 0; value < numbers.count(); value++) {
-            bounds[value + 1] = bounds[value] + (int) numbers.advanceTo(value);
+        DeltaReader lengths = new DeltaReader(bytes, valuesStart);
+        int[] bounds = new int[lengths.count() + 1];
+        for (int value = 0; value < lengths.count(); value++) {
+            bounds[value + 1] = bounds[value] + (int) lengths.advanceTo(value);
         }
         for (int value = 0; value < bounds.length; value++) {
-            bounds[value] += numbers.end();
+            bounds[value] += lengths.end();
         }
         return bounds;
     }
@@ -90,5 +100,14 @@ final class Page {
             values[row] = presence.readInteger() == 0 ? NULL : present++;
         }
         return values;
+    }
+
+    private static void readEntries(ByteBufferInputStream in, int[] valueOfRow) throws IOException {
+        RunLengthBitPackingHybridDecoder entries = new RunLengthBitPackingHybridDecoder(in.read(), in);
+        for (int row = 0; row < valueOfRow.length; row++) {
+            if (valueOfRow[row] != NULL) {
+                valueOfRow[row] = entries.readInt();
+            }
+        }
     }
 }

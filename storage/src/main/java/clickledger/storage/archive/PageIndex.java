@@ -12,7 +12,7 @@ import org.apache.parquet.format.Util;
 
 /** Where a file's pages lie. A column chunk's offset index is read when it is first needed. Safe for any thread. */
 final class PageIndex {
-    private record Chunk(long pagesOffset, long indexOffset, int indexBytes) {}
+    private record Chunk(long dictionaryOffset, long pagesOffset, long indexOffset, int indexBytes) {}
 
     private static final int TRAILER_BYTES = 8;
     private static final int CHUNK_OVERHEAD_BYTES = 64;
@@ -64,6 +64,12 @@ final class PageIndex {
         return file.read(chunks.get(number).pagesOffset() + starts[page], starts[page + 1] - starts[page]);
     }
 
+    /** The dictionary page of the chunk that holds the row, as it is stored. */
+    byte[] readDictionary(StoredFile file, int column, int row) {
+        Chunk chunk = chunks.get(row / ParquetLayout.GROUP_ROWS * schema.size() + column);
+        return file.read(chunk.dictionaryOffset(), (int) (chunk.pagesOffset() - chunk.dictionaryOffset()));
+    }
+
     /** The memory that it takes once every chunk's index is read. */
     int fullBytes() {
         return chunks.size() * CHUNK_OVERHEAD_BYTES
@@ -84,6 +90,7 @@ final class PageIndex {
     private static Chunk chunkOf(StoredFile file, ColumnChunk chunk) {
         file.check(chunk.isSetMeta_data(), "a column has no metadata");
         return new Chunk(
+                chunk.getMeta_data().getDictionary_page_offset(),
                 chunk.getMeta_data().getData_page_offset(),
                 chunk.getOffset_index_offset(),
                 chunk.getOffset_index_length());

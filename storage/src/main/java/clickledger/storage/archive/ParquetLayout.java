@@ -7,9 +7,9 @@ import java.util.zip.CRC32;
 /** What the writer and the reader agree on, beyond the Parquet standard. The newest format comes first. */
 enum ParquetLayout {
     /** A retry that is no longer in memory decompresses one page of ids, so those are short. */
-    FORMAT_2("2", 256),
+    FORMAT_2("2", 256, true),
     /** Release 0.1.0. It is still written, to make a listed file again. */
-    FORMAT_1("1", 1024);
+    FORMAT_1("1", 1024, false);
 
     static final String FORMAT_KEY = "clickledger.format";
 
@@ -20,8 +20,10 @@ enum ParquetLayout {
 
     private final String format;
     private final int keyPageRows;
+    private final boolean dictionaries;
 
-    ParquetLayout(String format, int keyPageRows) {
+    ParquetLayout(String format, int keyPageRows, boolean dictionaries) {
+        this.dictionaries = dictionaries;
         this.format = format;
         this.keyPageRows = keyPageRows;
     }
@@ -32,7 +34,11 @@ enum ParquetLayout {
 
     /** A power of two, and at most {@link #PAGE_ROWS}. */
     int pageRows(Column column) {
-        return column.key() ? keyPageRows : PAGE_ROWS;
+        return column.kind() == Column.Kind.KEY ? keyPageRows : PAGE_ROWS;
+    }
+
+    boolean hasDictionary(Column column) {
+        return dictionaries && column.kind() == Column.Kind.LABEL;
     }
 
     static byte[] magic() {

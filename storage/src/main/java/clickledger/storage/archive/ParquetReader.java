@@ -6,12 +6,16 @@ import clickledger.core.io.FileStore;
 import java.util.List;
 import java.util.Objects;
 import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single values of a file that {@link ParquetWriter} wrote. One thread only. */
 final class ParquetReader {
+    /** A page, checked and decompressed. */
+    private record Content(PageHeader header, byte[] bytes, int offset) {}
+
     private final StoredFile file;
     private final ArchiveFile listed;
     private final List<Column> schema;
@@ -20,6 +24,9 @@ final class ParquetReader {
 
     /** Each column's latest page, so that rising rows read a page once. */
     private final @Nullable Page[] pages;
+
+    private @Nullable Dictionary dictionary;
+    private int dictionaryGroup;
 
     ParquetReader(FileStore store, ArchiveFile listed, List<Column> schema, ReadCache cache) {
         this.listed = listed;
@@ -65,7 +72,28 @@ final class ParquetReader {
         Column column = schema.get(number);
         int firstRow = row & -index.layout().pageRows(column);
         int rows = Math.min(index.layout().pageRows(column), listed.rows() - firstRow);
-        byte[] stored = index.readPage(file, number, row);
+        Content page = open(column, index.readPage(file, number, row));
+        Encoding encoding = page.header().isSetData_page_header()
+                ? page.header().getData_page_header().getEncoding()
+                : null;
+        file.check(
+                encoding == column.encoding() || encoding == Encoding.RLE_DICTIONARY, "a page has a strange encoding");
+        Dictionary entries = encoding == Encoding.RLE_DICTIONARY ? dictionary(number, row) : null;
+        return file.parse(page.bytes(), _ -> new Page(column, page.bytes(), page.offset(), firstRow, rows, entries));
+    }
+
+    /** No table has two columns with dictionaries. */
+    private Dictionary dictionary(int column, int row) {
+        int group = row / ParquetLayout.GROUP_ROWS;
+        if (dictionary == null || group != dictionaryGroup) {
+            Content page = open(schema.get(column), index.readDictionary(file, column, row));
+            dictionary = file.parse(page.bytes(), _ -> new Dictionary(page.bytes()));
+            dictionaryGroup = group;
+        }
+        return dictionary;
+    }
+
+    private Content open(Column column, byte[] stored) {
         return file.parse(stored, in -> {
             PageHeader header = Util.readPageHeader(in);
             int length = in.available();
@@ -73,8 +101,8 @@ final class ParquetReader {
             file.check(
                     ParquetLayout.pageChecksum(stored, start, length) == header.getCrc(), "a page fails its checksum");
             return column.codec() == CompressionCodec.ZSTD
-                    ? new Page(column, cache.decompress(stored, start, length), 0, firstRow, rows)
-                    : new Page(column, stored, start, firstRow, rows);
+                    ? new Content(header, cache.decompress(stored, start, length), 0)
+                    : new Content(header, stored, start);
         });
     }
 }

@@ -1,6 +1,5 @@
 package clickledger.storage.archive;
 
-import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,21 +21,12 @@ import org.apache.parquet.format.Util;
  * Hadoop's classes. Equal rows give equal bytes.
  */
 final class ParquetWriter implements AutoCloseable {
-    private static final int ZSTD_LEVEL = 1;
-
-    // Random hex digits are full of short matches that cost time and save nothing.
-    private static final int ZSTD_MIN_MATCH = 7;
-    private static final int ZSTD_HASH_LOG = 10;
-
     private static final int PARQUET_VERSION = 2;
 
     private final ParquetLayout layout;
     private final int shortestPageRows;
     private final List<Column> schema;
-    private final ZstdCompressCtx zstd = new ZstdCompressCtx()
-            .setLevel(ZSTD_LEVEL)
-            .setMinMatch(ZSTD_MIN_MATCH)
-            .setHashLog(ZSTD_HASH_LOG);
+    private final PageEncoder encoder = new PageEncoder();
     private final ColumnWriter[] columns;
     private final List<byte[]> parts = new ArrayList<>();
     private final List<ColumnWriter.Chunk> chunks = new ArrayList<>();
@@ -48,7 +38,9 @@ final class ParquetWriter implements AutoCloseable {
         this.layout = layout;
         shortestPageRows = schema.stream().mapToInt(layout::pageRows).min().orElseThrow();
         this.schema = schema;
-        columns = schema.stream().map(column -> new ColumnWriter(column, zstd)).toArray(ColumnWriter[]::new);
+        columns = schema.stream()
+                .map(column -> new ColumnWriter(column, layout.hasDictionary(column), encoder))
+                .toArray(ColumnWriter[]::new);
         append(ParquetLayout.magic());
     }
 
@@ -59,9 +51,13 @@ final class ParquetWriter implements AutoCloseable {
 
     void endRow() {
         if ((++rows & (shortestPageRows - 1)) == 0) {
-            endPages(false);
-            if (rows % ParquetLayout.GROUP_ROWS == 0) {
-                endGroup(ParquetLayout.GROUP_ROWS);
+            try {
+                endPages(false);
+                if (rows % ParquetLayout.GROUP_ROWS == 0) {
+                    endGroup(ParquetLayout.GROUP_ROWS);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
         }
     }
@@ -72,11 +68,11 @@ final class ParquetWriter implements AutoCloseable {
 
     /** The whole file, in pieces. */
     List<byte[]> finish() {
-        endPages(true);
-        if (rows % ParquetLayout.GROUP_ROWS != 0) {
-            endGroup(rows % ParquetLayout.GROUP_ROWS);
-        }
         try {
+            endPages(true);
+            if (rows % ParquetLayout.GROUP_ROWS != 0) {
+                endGroup(rows % ParquetLayout.GROUP_ROWS);
+            }
             appendOffsetIndexes();
             appendFooter();
         } catch (IOException e) {
@@ -87,29 +83,25 @@ final class ParquetWriter implements AutoCloseable {
 
     @Override
     public void close() {
-        zstd.close();
+        encoder.close();
     }
 
     /** Ends the pages that are full, or at the end of the file those that are begun. */
-    private void endPages(boolean atEnd) {
-        try {
-            for (int column = 0; column < columns.length; column++) {
-                int pageRows = layout.pageRows(schema.get(column));
-                if ((rows % pageRows != 0) == atEnd) {
-                    columns[column].endPage(atEnd ? rows % pageRows : pageRows);
-                }
+    private void endPages(boolean atEnd) throws IOException {
+        for (int column = 0; column < columns.length; column++) {
+            int pageRows = layout.pageRows(schema.get(column));
+            if ((rows % pageRows != 0) == atEnd) {
+                columns[column].endPage(atEnd ? rows % pageRows : pageRows);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 
-    private void endGroup(int groupRows) {
+    private void endGroup(int groupRows) throws IOException {
         List<ColumnChunk> metadata = new ArrayList<>();
         long uncompressedBytes = 0;
         for (ColumnWriter column : columns) {
             ColumnWriter.Chunk chunk = column.endChunk(sizeBytes);
-            append(chunk.pages());
+            chunk.pages().forEach(this::append);
             chunks.add(chunk);
             metadata.add(chunk.metadata());
             uncompressedBytes += chunk.metadata().getMeta_data().getTotal_uncompressed_size();

@@ -33,7 +33,7 @@ final class PendingFile implements AutoCloseable {
 
     /** Whether it has the bytes of a listed file, or like that one no rows. No row may be added afterwards. */
     boolean is(@Nullable ArchiveFile listed) {
-        return listed == null ? writer.rows() == 0 : sha256().startsWith(listed.sha256());
+        return listed == null ? writer.rows() == 0 : sha256().equals(listed.sha256());
     }
 
     private String sha256() {

@@ -13,6 +13,7 @@ import java.util.function.LongConsumer;
 /** Prints the CPU and the bytes that a row costs in the archive, on one thread and without a disk. */
 final class ArchiveBenchmark {
     private static final int ROWS = 1 << 20;
+    private static final String IDS = System.getProperty("ids", "uuid");
     private static final int LOOKUPS = 2000;
 
     private ArchiveBenchmark() {}
@@ -55,7 +56,12 @@ final class ArchiveBenchmark {
             long rank = random.nextInt(10) < 4 ? 1 : (long) Math.pow(3e6, random.nextDouble());
             long ad = rank == 1 ? 3_000_001 : rank;
             long ageMs = random.nextInt(random.nextInt(20) == 0 ? 21_600_000 : 2_000);
-            String id = new UUID(random.nextLong(), random.nextLong()).toString();
+            String id = switch (IDS) {
+                case "sequential" -> "click-" + (7_000_000_000L + i);
+                case "long" ->
+                    "https://ads.example.org/tracking/campaign/" + ad + "/placement/" + new UUID(random.nextLong(), i);
+                default -> new UUID(random.nextLong(), random.nextLong()).toString();
+            };
             String source = "pub-" + random.nextInt(1000);
             long cost = 10_000L * (1 + random.nextInt(200));
             rows.add(stampMs, new Attempt(id, 1 + ad % 400_000, ad, stampMs - ageMs, cost, source));

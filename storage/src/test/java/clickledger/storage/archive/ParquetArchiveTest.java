@@ -3,11 +3,15 @@ package clickledger.storage.archive;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import clickledger.core.archive.ArchiveFile;
 import clickledger.core.archive.ArchiveNames;
 import clickledger.core.archive.ArchivedSegment;
+import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.ArchivedRows.Row;
+import clickledger.core.ids.ClickFilter;
+import clickledger.core.ids.KnownClick;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
@@ -23,12 +27,15 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +79,21 @@ class ParquetArchiveTest {
     }
 
     @Test
+    void sourcesThatOutgrowTheirDictionaryAreReadable() throws Exception {
+        SampleSegment rows = new SampleSegment();
+        for (int i = 0; i < 140_000; i++) {
+            String source = i < 1024 || i % 7 == 0 ? null : "https://example.org/" + (i < 135_000 ? i : i % 3);
+            rows.add(START_MS, new Attempt("c" + i, 1, 1, START_MS, 0, source));
+        }
+        rows.add(START_MS, new Verdict("v", "c", Verdict.Action.VOID, null, null, ""));
+        ArchivedSegment segment = write(rows);
+
+        for (SampleSegment read : List.of(scan(segment), readWithDuckDb(segment))) {
+            assertThat(read.attempts).isEqualTo(rows.attempts);
+        }
+    }
+
+    @Test
     void theManifestLineDescribesTheFiles() throws Exception {
         SampleSegment rows = new SampleSegment();
         rows.add(START_MS, new Attempt("a", 1, 2, START_MS - 9, 3, null));
@@ -94,9 +116,14 @@ class ParquetArchiveTest {
         assertThat(store.list()).hasSize(2);
     }
 
-    /** Replicas of different releases can repair each other's files from raw rows only while this holds. */
+    /** Formats 1 and 2. Replicas of different releases can repair each other's files from raw rows only while this holds. */
     @ParameterizedTest
-    @CsvSource({"dfc960f36c864fc5, 9f9aa1cd41a6ed81"})
+    @CsvSource({
+        "dfc960f36c864fc5f80e739cae44567b6bb16e9f0abd3cf1f91c1f893620d5b1,"
+                + "9f9aa1cd41a6ed816370a81db4be26e0b6d0c50d61f15447924dd8f4912c97a5",
+        "11e6396c1963b2bcb9e5fb24f7e12ebd3be281bb6caeaf40519dcf392c40fa98,"
+                + "3f0118099679a65d3ff38529f5bdf62b82d33668d3c3e28793f4931e375b28a2"
+    })
     void aFileThatAnyReleaseListedIsMadeAgainAndRead(String attemptsHash, String verdictsHash) {
         SampleSegment rows = awkwardRows(1, 5000);
         ArchivedSegment listed = new ArchivedSegment(7, 0, 0, 0, listedAs(attemptsHash), listedAs(verdictsHash));
@@ -105,8 +132,8 @@ class ParquetArchiveTest {
 
         assertThat(store.list())
                 .containsExactly(
-                        "attempts-click-3-0000000007-" + attemptsHash + ".parquet",
-                        "verdicts-click-3-0000000007-" + verdictsHash + ".parquet");
+                        "attempts-click-3-0000000007-" + attemptsHash.substring(0, 16) + ".parquet",
+                        "verdicts-click-3-0000000007-" + verdictsHash.substring(0, 16) + ".parquet");
         assertThat(scan(made).attempts).isEqualTo(rows.attempts);
     }
 
@@ -131,6 +158,74 @@ class ParquetArchiveTest {
         assertThat(attemptsAt(segment, positions)).isEqualTo(wanted);
         long[] verdict = {rows.verdicts.getFirst().position()};
         assertThatThrownBy(() -> attemptsAt(segment, verdict)).hasMessageContaining("has no attempt at");
+    }
+
+    @Test
+    void singleFieldsAreThoseOfTheRow() {
+        SampleSegment rows = awkwardRows(4, 3000);
+        ArchivedRows.Reader reader = format.open(store, write(rows));
+
+        for (Row row : rows.attempts.reversed()) {
+            Attempt sent = row.attempt();
+            long stampMs = row.stampMs();
+            assertThat(reader.idAt(row.position())).isEqualTo(sent.clickId());
+            assertThat(reader.stampAt(row.position())).isEqualTo(stampMs);
+            assertThat(reader.clickAt(row.position()))
+                    .isEqualTo(new KnownClick(
+                            sent.advertiserId(), sent.adId(), sent.eventTimeMs(), sent.costMicros(), stampMs));
+        }
+    }
+
+    @Test
+    void aSearchMayBeginAndEndAtAnyPosition() {
+        SampleSegment rows = new SampleSegment();
+        List<Long> attempts = new ArrayList<>();
+        List<Long> verdicts = new ArrayList<>();
+        for (char kind : "vvaavavvvaaav".toCharArray()) {
+            if (kind == 'a') {
+                rows.add(START_MS, new Attempt("c", 1, 1, START_MS, 1, "s"));
+                attempts.add(rows.attempts.getLast().position());
+            } else {
+                rows.add(START_MS, new Verdict("v", "c", Verdict.Action.VOID, null, null, "rule"));
+                verdicts.add(rows.verdicts.getLast().position());
+            }
+        }
+        ArchivedRows.Reader reader = format.open(store, write(rows));
+        ClickFilter filter = new ClickFilter(null, null, "s", 0, Long.MAX_VALUE);
+        long[] borders = LongStream.rangeClosed(
+                        SampleSegment.FIRST_POSITION, rows.info().endPosition())
+                .toArray();
+
+        for (long from : borders) {
+            for (long end : borders) {
+                Predicate<Long> within = position -> position >= from && position < end;
+                assertThat(reader.attempts(filter, from, end, 99).rows().stream()
+                                .map(Row::position))
+                        .containsExactlyElementsOf(
+                                attempts.stream().filter(within).toList());
+                assertThat(reader.verdicts(from, end, 99).rows().stream().map(row -> row.position()))
+                        .containsExactlyElementsOf(
+                                verdicts.stream().filter(within).toList());
+            }
+        }
+    }
+
+    @Test
+    void metadataThatWasReadDamagedIsReadAgainAfterTheRepair() {
+        SampleSegment rows = awkwardRows(5, 10);
+        ArchivedSegment segment = write(rows);
+        Row first = rows.attempts.getFirst();
+        byte[] bytes = store.bytes(segment.attempts().ref().name());
+
+        for (int at = 0; at < bytes.length; at++) {
+            ParquetArchive caching = new ParquetArchive();
+            bytes[at] ^= 4;
+            var _ = catchThrowableOfType(
+                    DamagedFileException.class,
+                    () -> caching.open(store, segment).attemptAt(first.position()));
+            bytes[at] ^= 4;
+            assertThat(caching.open(store, segment).attemptAt(first.position())).isEqualTo(first);
+        }
     }
 
     @Test
