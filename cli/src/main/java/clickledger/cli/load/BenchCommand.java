@@ -136,8 +136,12 @@ public final class BenchCommand implements Callable<Integer> {
         CompletableFuture<Boolean> measuring = new CompletableFuture<>();
         CompletableFuture<@Nullable Double> recoverySeconds = measuring.thenCompose(_ -> faults.get());
         BenchWatch watch = new BenchWatch(servers, maxDiskBytes(), () -> measuring.complete(true), output);
-        LoadReport report =
-                load.scenario == Scenario.VIRAL_AD ? runWatchingShards(address, watch) : load.run(address, watch);
+        ShardWatch shards = new ShardWatch();
+        LoadReport report;
+        try (ClickLedgerClient client =
+                load.scenario == Scenario.VIRAL_AD ? address.client().open() : null) {
+            report = load.run(address, client == null ? watch : shards.before(watch, client));
+        }
         BenchWatch.Usage usage = watch.usage();
         Long offered = report.manualClock() ? null : Math.round(load.peak());
         BenchResult result = BenchResult.of(offered, report, usage, servers.diskBytes(), recoverySeconds.join());
@@ -145,17 +149,9 @@ public final class BenchCommand implements Callable<Integer> {
             new ReportPrinter(output).print(report);
             print(result);
         }
+        shards.print(output);
         output.printJson(result);
         ReportPrinter.requireExact(report);
-    }
-
-    private LoadReport runWatchingShards(ClusterOptions address, BenchWatch watch) throws IOException {
-        try (ClickLedgerClient client = address.client().open()) {
-            ShardWatch shards = new ShardWatch(client, watch);
-            LoadReport report = load.run(address, shards);
-            shards.print(output);
-            return report;
-        }
     }
 
     private long maxDiskBytes() throws IOException {

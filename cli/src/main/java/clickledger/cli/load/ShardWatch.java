@@ -15,9 +15,7 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Asks for the cluster's health as a run proceeds, and reports how each phase's work was spread over the shards. */
-final class ShardWatch implements Progress.Listener {
-    private final ClickLedgerClient client;
-    private final Progress.Listener next;
+final class ShardWatch {
     private final Map<String, List<JsonNode>> healthByPhase = new LinkedHashMap<>();
 
     /** The ratios are of the busiest shard to the mean, in delta bytes for ledger shards and attempts for click shards. */
@@ -25,22 +23,22 @@ final class ShardWatch implements Progress.Listener {
 
     record Ledger(String shard, long deltaBytesPerSecond, long maxLagMs, long maxCheckpointMs) {}
 
-    ShardWatch(ClickLedgerClient client, Progress.Listener next) {
-        this.client = client;
-        this.next = next;
-    }
+    /** A listener that asks once at each report, without waiting, and passes everything on. */
+    Progress.Listener before(Progress.Listener next, ClickLedgerClient client) {
+        return new Progress.Listener() {
+            @Override
+            public boolean advanced(Progress progress) {
+                if (!progress.phase().equals(Scenario.WARM_UP)) {
+                    client.getAsync("/v1/health").thenAccept(health -> add(progress.phase(), health));
+                }
+                return next.advanced(progress);
+            }
 
-    @Override
-    public boolean advanced(Progress progress) {
-        if (!progress.phase().equals(Scenario.WARM_UP)) {
-            client.getAsync("/v1/health").thenAccept(health -> add(progress.phase(), health));
-        }
-        return next.advanced(progress);
-    }
-
-    @Override
-    public void began(Progress.Step step) {
-        next.began(step);
+            @Override
+            public void began(Progress.Step step) {
+                next.began(step);
+            }
+        };
     }
 
     /** An answer that lacks a shard can't be compared with the others. */

@@ -85,21 +85,25 @@ final class CountRoutes {
         long advertiserId = call.id("advertiser");
         CountReads.ReadCounts read = LedgerQueries.counts(call, adId, LedgerQueries.page(call));
         return node.askLedger(advertiserId, read)
-                .thenApply(counts -> new Counts(
-                        Instant.ofEpochMilli(counts.watermarkMs()),
-                        counts.windows().stream()
-                                .map(window -> Window.of(window, adId != null))
-                                .toList(),
-                        counts.nextCursor()));
+                .thenCompose(counts -> LedgerQueries.view(
+                        counts.windows(),
+                        () -> new Counts(
+                                Instant.ofEpochMilli(counts.watermarkMs()),
+                                counts.windows().stream()
+                                        .map(window -> Window.of(window, adId != null))
+                                        .toList(),
+                                counts.nextCursor())));
     }
 
     private CompletableFuture<Ads> ads(Call call) {
         long advertiserId = call.id("advertiser");
         CountReads.ReadTopAds read = LedgerQueries.topAds(call, LedgerQueries.page(call));
         return node.askLedger(advertiserId, read)
-                .thenApply(top -> new Ads(
-                        Instant.ofEpochMilli(top.watermarkMs()),
-                        top.ads().stream().map(Ad::of).toList(),
-                        top.nextCursor()));
+                .thenCompose(top -> LedgerQueries.view(
+                        top.ads(),
+                        () -> new Ads(
+                                Instant.ofEpochMilli(top.watermarkMs()),
+                                top.ads().stream().map(Ad::of).toList(),
+                                top.nextCursor())));
     }
 }

@@ -94,10 +94,12 @@ public final class InvoiceRoutes {
         Page page = LedgerQueries.page(call);
         return seals.of(call.period("period"))
                 .thenCompose(seal -> SealedInvoices.read(node, seal, advertiserId, page))
-                .thenApply(found -> new InvoiceWithLines(
-                        Invoice.of(found.invoice(), node.spec().currency()),
-                        found.lines().stream().map(Line::of).toList(),
-                        found.nextCursor()));
+                .thenCompose(found -> LedgerQueries.view(
+                        found.lines(),
+                        () -> new InvoiceWithLines(
+                                Invoice.of(found.invoice(), node.spec().currency()),
+                                found.lines().stream().map(Line::of).toList(),
+                                found.nextCursor())));
     }
 
     private CompletableFuture<Invoices> invoices(Call call) {
@@ -127,7 +129,7 @@ public final class InvoiceRoutes {
         }
         InvoiceReads.ListInvoices read = new InvoiceReads.ListInvoices(
                 seal.period(), close.firstInvoiceNumber(), new Page(limit - page.size(), at.withinShard()));
-        return node.ask(ShardId.ledger(at.shard()), read).thenCompose(found -> {
+        return node.ask(ShardId.ledger(at.shard()), read).thenComposeAsync(found -> {
             found.invoices().forEach(invoice -> page.add(Invoice.of(invoice, seal.currency())));
             InvoiceCursor next = found.nextCursor() == null
                     ? nextShard

@@ -8,7 +8,10 @@ import clickledger.server.http.Call;
 import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The query parameters that reads of ledger shards share. */
@@ -20,6 +23,9 @@ public final class LedgerQueries {
             Parameter.optional("step", "minute (the default), hour or day. Hours and days begin in the billing zone.");
     public static final Parameter AS_OF =
             Parameter.optional("as_of", "Show the figures as they stood at this earlier watermark.");
+
+    /** So many rows are written as JSON in about the time that handing them to another thread takes. */
+    private static final int QUICK_ROWS = 200;
 
     private LedgerQueries() {}
 
@@ -58,6 +64,16 @@ public final class LedgerQueries {
     /** The ledger shards make and check their own cursors. */
     public static Page page(Call call) {
         return new Page(call.limit(), call.optionalText(Parameter.CURSOR.name()));
+    }
+
+    /**
+     * Makes a page into its view. A long one first leaves the thread that brought it, which carries replication or is a
+     * shard's loop, and would be held up for milliseconds while the view is written.
+     */
+    static <V> CompletableFuture<V> view(List<?> rows, Supplier<V> view) {
+        return rows.size() > QUICK_ROWS
+                ? CompletableFuture.supplyAsync(view)
+                : CompletableFuture.completedFuture(view.get());
     }
 
     private static TimeRange range(long fromMs, long toMs) {

@@ -87,9 +87,11 @@ public final class LedgerRoutes {
                 call.optionalPeriod("period"),
                 LedgerQueries.page(call));
         return node.askLedger(advertiserId, read)
-                .thenApply(page -> new Ledger(
-                        Instant.ofEpochMilli(page.watermarkMs()),
-                        page.entries().stream().map(Entry::of).toList(),
-                        page.nextCursor()));
+                .thenCompose(page -> LedgerQueries.view(
+                        page.entries(),
+                        () -> new Ledger(
+                                Instant.ofEpochMilli(page.watermarkMs()),
+                                page.entries().stream().map(Entry::of).toList(),
+                                page.nextCursor())));
     }
 }

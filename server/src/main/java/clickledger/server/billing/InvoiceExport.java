@@ -10,7 +10,6 @@ import clickledger.server.http.Csv;
 import clickledger.server.http.Download;
 import clickledger.server.http.Id;
 import clickledger.server.http.Json;
-import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
@@ -192,20 +191,18 @@ final class InvoiceExport {
         if (format == Format.CSV) {
             return Csv.rows(page);
         }
-        ByteArrayOutputStream lines = new ByteArrayOutputStream();
-        for (List<@Nullable Object> row : page) {
-            Map<String, Object> fields = new LinkedHashMap<>();
-            for (int column = 0; column < columns.size(); column++) {
-                Object value = row.get(column);
-                // A decimal goes out as text, so that no reader makes it floating point.
-                if (value != null) {
-                    fields.put(
-                            columns.get(column), value instanceof BigDecimal decimal ? decimal.toPlainString() : value);
-                }
+        return Json.writeLines(page.stream().map(row -> fields(columns, row)).toList());
+    }
+
+    private static Map<String, Object> fields(List<String> columns, List<@Nullable Object> row) {
+        Map<String, Object> fields = LinkedHashMap.newLinkedHashMap(columns.size());
+        for (int column = 0; column < columns.size(); column++) {
+            Object value = row.get(column);
+            // A decimal goes out as text, so that no reader makes it floating point.
+            if (value != null) {
+                fields.put(columns.get(column), value instanceof BigDecimal decimal ? decimal.toPlainString() : value);
             }
-            lines.writeBytes(Json.write(fields));
-            lines.write('\n');
         }
-        return lines.toByteArray();
+        return fields;
     }
 }

@@ -10,6 +10,10 @@ import java.util.Locale;
 public final class Money {
     private static final int MICRO_DIGITS = 6;
 
+    /** Making a format costs ten times as much as using it, and it is not thread-safe. */
+    private static final ThreadLocal<DecimalFormat> FORMAT =
+            ThreadLocal.withInitial(() -> new DecimalFormat("#,##0", DecimalFormatSymbols.getInstance(Locale.ROOT)));
+
     private Money() {}
 
     public static BigDecimal ofMicros(BigInteger micros) {
@@ -18,7 +22,8 @@ public final class Money {
 
     /** With thousands separators, and all of the amount's decimal places. */
     public static String format(BigDecimal amount) {
-        DecimalFormat format = new DecimalFormat("#,##0", DecimalFormatSymbols.getInstance(Locale.ROOT));
+        DecimalFormat format = FORMAT.get();
+        format.setMaximumFractionDigits(amount.scale());
         format.setMinimumFractionDigits(amount.scale());
         return format.format(amount);
     }

@@ -1,12 +1,15 @@
 package clickledger.server.http;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SequenceWriter;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
@@ -30,6 +33,19 @@ public final class Json {
 
     public static byte[] write(Object value) {
         return MAPPER.writeValueAsBytes(value);
+    }
+
+    /** NDJSON: each value, and a line feed after it. */
+    public static byte[] writeLines(List<?> values) {
+        ByteArrayBuilder lines = new ByteArrayBuilder();
+        try (SequenceWriter writer =
+                MAPPER.writer().withRootValueSeparator("\n").writeValues(lines)) {
+            writer.writeAll(values);
+        }
+        if (!values.isEmpty()) {
+            lines.append('\n');
+        }
+        return lines.toByteArray();
     }
 
     /**

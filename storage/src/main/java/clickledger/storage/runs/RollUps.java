@@ -4,7 +4,7 @@ import clickledger.core.io.CheckedFile;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.Selection;
 import clickledger.core.ledger.store.Sum;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -19,8 +19,8 @@ final class RollUps {
     private final TableWriter adHours;
     /** The ad and hour that entries are being added to. */
     private final Row ad = new Row();
-    /** The hour's earlier ads, held until it is known to be large. The rows are reused. */
-    private final List<Row> heldAds = new ArrayList<>();
+    /** The first entries of the advertiser's hour. Few hours get large, so they are only summed if it does. */
+    private final Row[] held = new Row[MIN_ENTRIES];
 
     private int heldCount;
 
@@ -28,49 +28,57 @@ final class RollUps {
         advertiserMinutes = new Minutes(new TableWriter(file));
         adMinutes = new Minutes(new TableWriter(file));
         adHours = new TableWriter(file);
+        Arrays.setAll(held, _ -> new Row());
     }
 
     void add(Row entry) {
-        boolean sameHour = entry.advertiserId == ad.advertiserId && entry.hour == ad.hour;
-        if (!sameHour || entry.adId != ad.adId) {
-            endAd();
-            if (!sameHour) {
-                endHour();
+        if (entry.advertiserId != held[0].advertiserId || entry.hour != held[0].hour) {
+            endHour();
+        }
+        if (heldCount == MIN_ENTRIES) {
+            sum(entry);
+            return;
+        }
+        held[heldCount++].set(entry);
+        if (heldCount == MIN_ENTRIES) {
+            startAd(held[0]);
+            for (Row each : held) {
+                sum(each);
             }
-            ad.setKey(entry.advertiserId, entry.hour, entry.adId, entry.hour * Row.HOUR_MINUTES);
+        }
+    }
+
+    /** The page indexes of the advertisers' minutes, the ads' minutes and the ads' hours. */
+    List<byte[]> finish() {
+        endHour();
+        return List.of(advertiserMinutes.table.finish(), adMinutes.table.finish(), adHours.finish());
+    }
+
+    private void sum(Row entry) {
+        if (entry.adId != ad.adId) {
+            endAd();
+            startAd(entry);
         }
         ad.add(entry);
         adMinutes.add(entry);
         advertiserMinutes.add(entry);
     }
 
-    /** The page indexes of the advertisers' minutes, the ads' minutes and the ads' hours. */
-    List<byte[]> finish() {
-        endAd();
-        endHour();
-        return List.of(advertiserMinutes.table.finish(), adMinutes.table.finish(), adHours.finish());
+    private void startAd(Row entry) {
+        ad.setKey(entry.advertiserId, entry.hour, entry.adId, entry.hour * Row.HOUR_MINUTES);
+        ad.clear();
     }
 
     private void endAd() {
         adMinutes.end(ad.advertiserId, ad.hour, ad.adId);
-        if (advertiserMinutes.entries >= MIN_ENTRIES) {
-            heldAds.subList(0, heldCount).forEach(adHours::add);
-            heldCount = 0;
-            adHours.add(ad);
-        } else {
-            if (heldCount == heldAds.size()) {
-                heldAds.add(new Row());
-            }
-            Row held = heldAds.get(heldCount++);
-            held.setKey(ad.advertiserId, ad.hour, ad.adId, ad.minute);
-            held.clear();
-            held.add(ad);
-        }
-        ad.clear();
+        adHours.add(ad);
     }
 
     private void endHour() {
-        advertiserMinutes.end(ad.advertiserId, ad.hour, Selection.ALL_ADS);
+        if (heldCount == MIN_ENTRIES) {
+            endAd();
+            advertiserMinutes.end(ad.advertiserId, ad.hour, Selection.ALL_ADS);
+        }
         heldCount = 0;
     }
 

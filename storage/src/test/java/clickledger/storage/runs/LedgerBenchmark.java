@@ -82,13 +82,14 @@ public final class LedgerBenchmark {
         CountReads.Status status = shard.status();
         long total = (long) publishes * rows;
         System.out.printf(
-                "%-20s %,d rows: %d ns a row, %.2f entries a row, %.1f bytes an entry, %d runs%n",
+                "%-20s %,d rows: %d ns a row, %.2f entries a row, %.1f bytes an entry, %d runs, checksum %x%n",
                 traffic,
                 total,
                 shardCpuNs / total,
                 (double) status.entries() / total,
                 (double) status.storedBytes() / status.entries(),
-                status.runs());
+                status.runs(),
+                shard.checkpoint.files().hashCode());
     }
 
     /** The shard runs on the manual clock, so it publishes exactly when a batch moves the time. */

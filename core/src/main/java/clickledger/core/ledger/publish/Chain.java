@@ -2,7 +2,10 @@ package clickledger.core.ledger.publish;
 
 import clickledger.core.io.Sha256;
 import clickledger.core.ledger.store.Row;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 
@@ -28,7 +31,9 @@ public record Chain(int period, String head, long entries) {
     /** Hashes a publish's entries for the period, in key order. */
     static final class Extension {
         private static final int ENTRY_BYTES = 53;
-        private static final int BUFFERED_ENTRIES = 32;
+        private static final int BUFFERED_ENTRIES = 128;
+        private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+        private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
         private final Chain chain;
         private final MessageDigest digest = Sha256.newDigest();
@@ -45,15 +50,22 @@ public record Chain(int period, String head, long entries) {
             if (buffer.remaining() < ENTRY_BYTES) {
                 drain();
             }
-            buffer.putLong(entry.advertiserId)
-                    .putLong(entry.adId)
-                    .putInt(entry.minute)
-                    .put((byte) entry.reason);
-            buffer.putLong(entry.clicks)
-                    .putLong(entry.voided)
-                    .putLong(entry.costHigh)
-                    .putLong(entry.costLow);
+            int at = buffer.position();
+            byte[] bytes = buffer.array();
+            LONGS.set(bytes, at, entry.advertiserId);
+            LONGS.set(bytes, at + 8, entry.adId);
+            INTS.set(bytes, at + 16, entry.minute);
+            bytes[at + 20] = (byte) entry.reason;
+            LONGS.set(bytes, at + 21, entry.clicks);
+            LONGS.set(bytes, at + 29, entry.voided);
+            LONGS.set(bytes, at + 37, entry.costHigh);
+            LONGS.set(bytes, at + 45, entry.costLow);
+            buffer.position(at + ENTRY_BYTES);
             entries++;
+        }
+
+        int period() {
+            return chain.period;
         }
 
         long entries() {

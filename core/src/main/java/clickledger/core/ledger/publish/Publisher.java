@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one draft into entries, chain links and a run. It runs off the loop. */
 public final class Publisher {
@@ -19,6 +20,7 @@ public final class Publisher {
     private final Map<Integer, Chain> chains;
     private final RunStore.Packer packer;
     private final Int2ObjectSortedMap<Chain.Extension> extensions = new Int2ObjectAVLTreeMap<>();
+    private Chain.@Nullable Extension latest;
     private long revisingEntries;
 
     /**
@@ -61,14 +63,18 @@ public final class Publisher {
         entry.publish = draft.number();
         entry.entries = 1;
         packer.add(entry);
-        Chain.Extension extension = extensions.get(entry.period);
-        if (extension == null) {
-            extension = chains.getOrDefault(entry.period, Chain.empty(entry.period))
-                    .extend(draft.number(), draft.watermarkMs(), draft.recordedAtMs());
-            extensions.put(entry.period, extension);
-        }
+        Chain.Extension extension =
+                latest != null && latest.period() == entry.period ? latest : extensionOf(entry.period);
+        latest = extension;
         extension.add(entry);
         revisingEntries += entry.reason == Reason.ON_TIME.code() ? 0 : 1;
+    }
+
+    private Chain.Extension extensionOf(int period) {
+        return extensions.computeIfAbsent(
+                period,
+                _ -> chains.getOrDefault(period, Chain.empty(period))
+                        .extend(draft.number(), draft.watermarkMs(), draft.recordedAtMs()));
     }
 
     private Result finish() {

@@ -4,6 +4,7 @@ import clickledger.core.ledger.CountReads.AdTotal;
 import clickledger.core.ledger.store.AdTotals;
 import clickledger.core.ledger.store.Selection;
 import clickledger.core.replica.Loop;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.ArrayList;
@@ -12,10 +13,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The selected ads of one advertiser, by cost and then by id. It is immutable. */
 public final class Ranking {
-    /** So many places are put in order at once; a page past them orders more. */
+    /** So many places are put in order at once; the first page past them orders all. */
     private static final int ORDERED_ADS = 1000;
     /** Summing more rows than this is shared among threads. */
     private static final long SHARED_ROWS = 400_000;
@@ -25,6 +28,7 @@ public final class Ranking {
     private final Selection selection;
     private final AdTotals totals;
     private final int[] top;
+    private int @Nullable [] all;
 
     private Ranking(Selection selection, AdTotals totals) {
         this.selection = selection;
@@ -74,16 +78,27 @@ public final class Ranking {
 
     /** The ads from one place to before another. */
     List<AdTotal> ads(int from, int end) {
-        return Arrays.stream(end <= top.length ? top : highest(end), from, end)
+        return Arrays.stream(end <= top.length ? top : all(), from, end)
                 .mapToObj(ad -> new AdTotal(totals.adId(ad), totals.sum(ad).amounts()))
                 .toList();
     }
 
+    private synchronized int[] all() {
+        if (all == null) {
+            int[] places = IntStream.range(0, size()).toArray();
+            IntArrays.unstableSort(places, (ad, other) -> compareLowestFirst(other, ad));
+            all = places;
+        }
+        return all;
+    }
+
+    private int compareLowestFirst(int ad, int other) {
+        int byCost = totals.compareCost(ad, other);
+        return byCost != 0 ? byCost : Integer.compare(other, ad);
+    }
+
     private int[] highest(int count) {
-        IntComparator lowestFirst = (ad, other) -> {
-            int byCost = totals.compareCost(ad, other);
-            return byCost != 0 ? byCost : Integer.compare(other, ad);
-        };
+        IntComparator lowestFirst = this::compareLowestFirst;
         int[] places = new int[Math.min(count, size())];
         IntHeapPriorityQueue best = new IntHeapPriorityQueue(places.length + 1, lowestFirst);
         for (int ad = 0; ad < size(); ad++) {

@@ -41,6 +41,19 @@ public final class Row extends Sum {
         return adId != otherAdId ? Long.compare(adId, otherAdId) : Integer.compare(minute, otherMinute);
     }
 
+    /** Copies all of another row. */
+    public void set(Row other) {
+        setKey(other.advertiserId, other.hour, other.adId, other.minute);
+        period = other.period;
+        clicks = other.clicks;
+        voided = other.voided;
+        costHigh = other.costHigh;
+        costLow = other.costLow;
+        entries = other.entries;
+        publish = other.publish;
+        reason = other.reason;
+    }
+
     public int compareKey(Row other) {
         return compareKey(other.advertiserId, other.hour, other.adId, other.minute);
     }
