@@ -243,7 +243,8 @@ final class LoadOptions {
         if (threads != null) {
             return threads;
         }
-        double wanted = manualClock ? 2 : peak() / parts * (1 / attemptsPerThread + 1 / (requestsPerThread * requestSize));
+        double wanted =
+                manualClock ? 2 : peak() / parts * (1 / attemptsPerThread + 1 / (requestsPerThread * requestSize));
         return Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, most));
     }
 }

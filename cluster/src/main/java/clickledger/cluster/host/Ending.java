@@ -13,6 +13,9 @@ sealed interface Ending {
     /** Its identity must never vote again. */
     record Retired(String why) implements Ending {}
 
+    /** Ratis has closed it for being no voter. It starts again as a bystander, and asks the leader where it stands. */
+    record Unseated() implements Ending {}
+
     /** The shard no longer wants a replica on this node. */
     record Removed() implements Ending {}
 }

@@ -13,8 +13,10 @@ import java.util.concurrent.CompletableFuture;
  * and for the entries that were committed by then. All the reads that come during one round share the next.
  */
 final class ReadBarriers {
-    /** Caps what a flood of reads can spend on messages. */
-    private static final long MIN_ROUND_GAP_MS = 3;
+    /** The gap after a round grows with the reads that shared it, which caps what a flood can spend on messages. */
+    private static final long GAP_PER_READ_MS = 2;
+
+    private static final long MAX_GAP_MS = 10;
 
     private final RaftMember member;
     private final ThreadLoop loop;
@@ -23,7 +25,7 @@ final class ReadBarriers {
     private List<CompletableFuture<Done>> waiting = new ArrayList<>();
     private boolean busy;
     private boolean ended;
-    private long lastRoundMs;
+    private long nextRoundMs;
     private long appliedIndex;
 
     private record Round(long readIndex, List<CompletableFuture<Done>> reads) {}
@@ -33,7 +35,7 @@ final class ReadBarriers {
         this.loop = loop;
         this.term = term;
         this.appliedIndex = appliedIndex;
-        lastRoundMs = loop.elapsedMs() - MIN_ROUND_GAP_MS;
+        nextRoundMs = loop.elapsedMs();
     }
 
     long term() {
@@ -64,12 +66,12 @@ final class ReadBarriers {
     private void scheduleRound() {
         if (!busy && !waiting.isEmpty()) {
             busy = true;
-            loop.schedule(Math.max(0, lastRoundMs + MIN_ROUND_GAP_MS - loop.elapsedMs()), this::startRound);
+            loop.schedule(Math.max(0, nextRoundMs - loop.elapsedMs()), this::startRound);
         }
     }
 
     private void startRound() {
-        lastRoundMs = loop.elapsedMs();
+        nextRoundMs = loop.elapsedMs() + Math.min(MAX_GAP_MS, GAP_PER_READ_MS * waiting.size());
         Round round = new Round(member.commitIndex(), takeWaiting());
         member.leadership().confirm(term).thenAccept(confirmed -> loop.execute(() -> endRound(round, confirmed)));
     }

@@ -115,7 +115,7 @@ final class ReplicaKeeper {
             long startMs = Elapsed.nowMs();
             try {
                 switch (runOnce()) {
-                    case Ending.Closed _ -> {}
+                    case Ending.Closed _, Ending.Unseated _ -> {}
                     case Ending.Failed(Throwable cause) -> failed(cause, startMs);
                     case Ending.Behind(long index) -> recovery.needCheckpoint(index);
                     case Ending.Retired(String why) -> recovery.retire(why);

@@ -51,7 +51,11 @@ final class RunWatch {
 
     void check() throws IOException {
         if (!member.isAlive()) {
-            throw new IOException("Raft has closed this member");
+            if (member.voters().contains(member.self())) {
+                throw new IOException("Raft has closed this member");
+            }
+            run.end(new Ending.Unseated());
+            return;
         }
         boolean slowCheckDue = Elapsed.nowMs() >= nextSlowCheckMs;
         checkStanding();

@@ -95,7 +95,7 @@ final class Scrubber {
         if (run.folder.restoreManifest()) {
             LOG.warn("{}: its checkpoint was damaged on disk, and has been written again", run.shard);
         }
-        if (!run.folder.log().isSound(run.member.commitIndex(), pace)) {
+        if (!run.folder.log().isSound(run.member.syncedIndex(), pace)) {
             run.failed(new IOException("a log segment is damaged"));
         }
     }

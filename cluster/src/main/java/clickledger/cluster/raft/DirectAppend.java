@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -13,48 +14,53 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The usual append, written straight to the log: plain entries from the known leader that continue the log's end. It
- * changes no term, role or voter, so Ratis has nothing to decide, and going round it saves waking two threads. It does
- * not reset the election timer; heartbeats do.
+ * The usual append, taken straight to the log: a heartbeat from the known leader, or plain entries of its that continue
+ * the log's end. It changes no term, role or voter, so Ratis has nothing to decide, and going round it saves waking two
+ * threads.
  */
 final class DirectAppend {
+    private static final CompletableFuture<Long> NOTHING = CompletableFuture.completedFuture(-1L);
+
     private DirectAppend() {}
 
-    /** Null if the append is not of the usual kind. The future completes on the log's thread, after the fsync. */
+    /**
+     * Null if the append is not of the usual kind. With entries, the future completes on the log's thread. The caller
+     * holds Ratis's lock, and has seen that the member follows in the request's term.
+     */
     static @Nullable CompletableFuture<AppendEntriesReplyProto> attempt(
             RaftServer.Division division, AppendEntriesRequestProto request) {
         RaftLog log = division.getRaftLog();
-        List<CompletableFuture<Long>> synced;
-        // Ratis's lock for votes and roles: a vote either comes first and fails the check, or sees these entries.
-        synchronized (division) {
-            if (!isUsual(division.getInfo(), log, request)) {
-                return null;
-            }
-            synced = log.append(request.getEntriesList());
+        if (!isFromLeader(division.getInfo(), request) || !fits(log, request)) {
+            return null;
         }
-        return synced.getLast().thenApply(lastIndex -> {
-            log.updateCommitIndex(request.getLeaderCommit(), request.getLeaderTerm(), false);
-            return AppendEntriesReplyProto.newBuilder()
-                    .setResult(AppendEntriesReplyProto.AppendResult.SUCCESS)
-                    .setTerm(request.getLeaderTerm())
-                    .setMatchIndex(lastIndex)
-                    .setNextIndex(lastIndex + 1)
-                    .setFollowerCommit(log.getLastCommittedIndex())
-                    .build();
-        });
+        RatisInternals.leaderHeard(division);
+        List<CompletableFuture<Long>> synced =
+                request.getEntriesCount() == 0 ? List.of(NOTHING) : log.append(request.getEntriesList());
+        log.updateCommitIndex(request.getLeaderCommit(), request.getLeaderTerm(), false);
+        return synced.getLast()
+                .thenApply(lastIndex -> AppendEntriesReplyProto.newBuilder()
+                        .setResult(AppendEntriesReplyProto.AppendResult.SUCCESS)
+                        .setTerm(request.getLeaderTerm())
+                        .setMatchIndex(lastIndex)
+                        .setFollowerCommit(log.getLastCommittedIndex())
+                        .build());
     }
 
-    private static boolean isUsual(DivisionInfo info, RaftLog log, AppendEntriesRequestProto request) {
+    private static boolean isFromLeader(DivisionInfo info, AppendEntriesRequestProto request) {
+        RaftPeerId leader = info.getLeaderId();
+        return info.getLifeCycleState() == LifeCycle.State.RUNNING
+                && leader != null
+                && leader.toByteString().equals(request.getServerRequest().getRequestorId());
+    }
+
+    private static boolean fits(RaftLog log, AppendEntriesRequestProto request) {
         for (LogEntryProto entry : request.getEntriesList()) {
             if (!entry.hasStateMachineLogEntry()) {
                 return false;
             }
         }
-        return request.getEntriesCount() > 0
-                && info.getLifeCycleState() == LifeCycle.State.RUNNING
-                && info.isFollower()
-                && info.getCurrentTerm() == request.getLeaderTerm()
-                && request.hasPreviousLog()
-                && TermIndex.valueOf(request.getPreviousLog()).equals(log.getLastEntryTermIndex());
+        return request.hasPreviousLog()
+                && log.contains(TermIndex.valueOf(request.getPreviousLog()))
+                && (request.getEntriesCount() == 0 || request.getPreviousLog().getIndex() + 1 == log.getNextIndex());
     }
 }

@@ -36,6 +36,7 @@ final class DirectLead {
         synchronized (division) {
             if (!isSettled()
                     || division.getInfo().getCurrentTerm() != term
+                    || rpc.log.isFull()
                     || log.getNextIndex() - log.getLastCommittedIndex() > MAX_UNCOMMITTED_ENTRIES) {
                 return false;
             }

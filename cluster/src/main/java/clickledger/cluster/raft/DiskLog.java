@@ -1,6 +1,7 @@
 package clickledger.cluster.raft;
 
 import clickledger.cluster.identity.MarkFile;
+import clickledger.cluster.net.Elapsed;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,6 +100,17 @@ final class DiskLog implements AutoCloseable {
         firstCachedIndex = Math.min(firstCachedIndex, index);
         syncedIndex = Math.min(syncedIndex, index - 1);
         writer.drop(dropped);
+    }
+
+    /** For how long the oldest entry that is not synced has waited, or zero. */
+    long unsyncedForMs() {
+        Slot oldest = slot(syncedIndex + 1);
+        return oldest == null ? 0 : Elapsed.nowMs() - oldest.addedMs;
+    }
+
+    /** Whether so much waits for the disk that nothing more should be added. */
+    synchronized boolean isFull() {
+        return cachedBytes > 2 * MAX_CACHED_BYTES;
     }
 
     synchronized boolean isCached(long index) {

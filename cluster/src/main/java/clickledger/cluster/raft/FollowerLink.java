@@ -129,7 +129,7 @@ final class FollowerLink extends LogAppenderBase {
     @Nullable
     RaftCall heartbeat() {
         try {
-            return call(RaftCall.Kind.HEARTBEAT, getPrevious(matchIndex() + 1), List.of());
+            return call(getPrevious(matchIndex() + 1), List.of());
         } catch (RuntimeException _) {
             // The term is over, or Ratis has closed the log.
             return null;
@@ -145,7 +145,7 @@ final class FollowerLink extends LogAppenderBase {
         }
         if (resumeIndex > 0 && getPrevious(reply.getFollowerCommit() + 1) != null) {
             getFollower().setNextIndex(reply.getFollowerCommit() + 1);
-            matched(reply.getFollowerCommit());
+            matched(Math.min(reply.getFollowerCommit(), answer.syncedIndex()));
             resumeIndex = 0;
         } else if (resumeIndex > 0) {
             resumeIndex = firstSendableIndex();
@@ -217,18 +217,18 @@ final class FollowerLink extends LogAppenderBase {
             resumeIndex = firstSendableIndex();
             return CompletableFuture.completedFuture(null);
         }
-        return rpc.send(peer.node(), call(RaftCall.Kind.APPEND, previous, entries))
-                .thenAccept(answer -> appendAnswered(firstIndex, answered(answer)));
+        return rpc.send(peer.node(), call(previous, entries))
+                .thenAccept(answer -> appendAnswered(firstIndex, answered(answer), answer.syncedIndex()));
     }
 
-    private void appendAnswered(long firstIndex, AppendEntriesReplyProto reply) {
+    private void appendAnswered(long firstIndex, AppendEntriesReplyProto reply, long syncedIndex) {
         if (reply.getResult() == AppendResult.SUCCESS) {
             getFollower().setNextIndex(reply.getMatchIndex() + 1);
             matched(reply.getMatchIndex());
         } else if (reply.getResult() == AppendResult.INCONSISTENCY && reply.getNextIndex() != firstIndex) {
             getFollower().setNextIndex(reply.getNextIndex());
             // What the follower knows to be committed is the same in every log.
-            matched(Math.min(reply.getFollowerCommit(), reply.getNextIndex() - 1));
+            matched(Math.min(Math.min(reply.getFollowerCommit(), syncedIndex), reply.getNextIndex() - 1));
         } else {
             throw new IllegalStateException(peer + " refused entry " + firstIndex + ": " + reply.getResult());
         }
@@ -260,7 +260,7 @@ final class FollowerLink extends LogAppenderBase {
         }
     }
 
-    private RaftCall call(RaftCall.Kind kind, @Nullable TermIndex previous, List<LogEntryProto> entries) {
+    private RaftCall call(@Nullable TermIndex previous, List<LogEntryProto> entries) {
         long commitIndex = getRaftLog().getLastCommittedIndex();
         long verifiedIndex = (previous == null ? -1 : previous.getIndex()) + entries.size();
         AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
@@ -276,7 +276,7 @@ final class FollowerLink extends LogAppenderBase {
         if (!isRunning()) {
             throw new IllegalStateException("term " + term + " is over");
         }
-        return new RaftCall(rpc.shard, kind, request.build().toByteArray(), commitIndex, resumeIndex);
+        return RaftCall.ofAppend(rpc.shard, request, commitIndex, resumeIndex);
     }
 
     private AppendEntriesReplyProto answered(RaftCall.Answer answer) {

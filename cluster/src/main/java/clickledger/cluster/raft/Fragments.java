@@ -43,7 +43,7 @@ final class Fragments {
         if (number < (callId & NUMBER_MASK)) {
             return null;
         }
-        byte[] whole = ByteString.copyFrom(gathered).toByteArray();
+        byte[] whole = SharedBytes.of(ByteString.copyFrom(gathered));
         gathered.clear();
         return whole;
     }

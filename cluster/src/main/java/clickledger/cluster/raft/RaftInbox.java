@@ -18,9 +18,8 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands other members' requests to Ratis, and checks what Ratis doesn't. An append within the current term touches no
@@ -28,6 +27,9 @@ import org.apache.ratis.util.function.CheckedSupplier;
  */
 final class RaftInbox implements AutoCloseable {
     private static final int MAX_WAITING = 64;
+
+    /** Nobody waits for a follower's replica, so it is left asleep until the next heartbeat, or until this much has come. */
+    private static final int WORTH_WAKING_BYTES = 1 << 20;
 
     private final RaftServer.Division division;
     private final RatisLog log;
@@ -63,13 +65,19 @@ final class RaftInbox implements AutoCloseable {
         return Elapsed.nowMs() - leaderHeardMs;
     }
 
+    /** Whether it has yet to answer an append, a vote or a leader of a new term. */
+    boolean isBusy() {
+        return appending.get() || slowLane.getActiveCount() > 0;
+    }
+
     CompletableFuture<RaftCall.Answer> receive(int fromNode, RaftCall call) {
         return attempt(() -> switch (call.kind()) {
                     case APPEND, HEARTBEAT -> append(fromNode, call);
                     case VOTE -> slowly(() -> vote(fromNode, call));
                     case STAND -> slowly(() -> stand(fromNode, call));
                 })
-                .thenApply(proto -> new RaftCall.Answer(proto, owner.fitToLead(), owner.diskLow()));
+                .thenApply(
+                        proto -> new RaftCall.Answer(proto, log.getFlushIndex(), owner.fitToLead(), owner.diskLow()));
     }
 
     @Override
@@ -92,9 +100,7 @@ final class RaftInbox implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> append(int fromNode, RaftCall call) throws IOException {
-        CodedInputStream bytes = UnsafeByteOperations.unsafeWrap(call.proto()).newCodedInput();
-        bytes.enableAliasing(true);
-        AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);
+        AppendEntriesRequestProto request = call.append();
         checkAddresses(fromNode, request.getServerRequest());
         if (call.kind() == RaftCall.Kind.HEARTBEAT) {
             checkMemory(request);
@@ -103,7 +109,7 @@ final class RaftInbox implements AutoCloseable {
         if (owner.appliedIndex() < log.getLastCommittedIndex() && backlog.bytes() > owner.maxBacklogBytes()) {
             throw unavailable("has too much to apply");
         }
-        // Ratis fails on overlapping appends, which a retry or a new leader can cause.
+        // Retries must not pile up behind a slow disk.
         if (!appending.compareAndSet(false, true)) {
             throw unavailable("is still appending");
         }
@@ -111,32 +117,50 @@ final class RaftInbox implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> deliver(RaftCall call, AppendEntriesRequestProto request) throws IOException {
-        long term = request.getLeaderTerm();
-        boolean routine = division.getInfo().getCurrentTerm() == term
-                && division.getInfo().isFollower()
-                && log.keptTerm() == term;
-        // If heartbeats are late, the append goes through Ratis, and so counts as one.
-        var direct = routine && leaderSilenceMs() < 3 * RaftTiming.HEARTBEAT_MS / 2
-                ? DirectAppend.attempt(division, request)
-                : null;
-        if (direct != null) {
-            return direct.thenApply(reply -> stored(call, request, reply));
-        }
-        return routine ? store(call, request) : slowly(() -> store(call, request));
+        // Asked first without the lock, which Ratis holds while it stores a new term.
+        CompletableFuture<byte[]> answer = follows(request.getLeaderTerm()) ? store(call, request) : null;
+        return answer != null ? answer : slowly(() -> followAndStore(call, request));
     }
 
-    private CompletableFuture<byte[]> store(RaftCall call, AppendEntriesRequestProto request) throws IOException {
-        return handToRatis(request)
-                .thenCompose(reply -> attempt(() -> {
-                    if (reply.getResult() == AppendResult.NOT_LEADER) {
-                        return CompletableFuture.completedFuture(reply.toByteArray());
-                    }
-                    if (request.getEntriesCount() > 0) {
-                        requireTerm(request.getLeaderTerm());
-                    }
-                    leaderHeardMs = Elapsed.nowMs();
-                    return CompletableFuture.completedFuture(stored(call, request, reply));
-                }));
+    /** A bare heartbeat has Ratis take the sender's term and become its follower, unless that term is over. */
+    private CompletableFuture<byte[]> followAndStore(RaftCall call, AppendEntriesRequestProto request)
+            throws IOException {
+        CompletableFuture<AppendEntriesReplyProto> greeted = ratis().appendEntriesAsync(request.toBuilder()
+                .clearEntries()
+                .clearPreviousLog()
+                .setLeaderCommit(-1)
+                .build());
+        CompletableFuture<byte[]> answer = store(call, request);
+        return answer != null ? answer : greeted.thenApply(this::rejected);
+    }
+
+    /**
+     * Null unless it follows in the request's term. Ratis would check that under its lock, but change the log after
+     * leaving it, and a vote in between would go to a candidate that lacks the entries. So the lock is held throughout.
+     */
+    private @Nullable CompletableFuture<byte[]> store(RaftCall call, AppendEntriesRequestProto request)
+            throws IOException {
+        CompletableFuture<AppendEntriesReplyProto> reply;
+        synchronized (division) {
+            if (!follows(request.getLeaderTerm())) {
+                return null;
+            }
+            CompletableFuture<AppendEntriesReplyProto> direct = DirectAppend.attempt(division, request);
+            reply = direct != null ? direct : handToRatis(request);
+        }
+        return reply.thenApply(
+                done -> done.getResult() == AppendResult.NOT_LEADER ? rejected(done) : stored(call, request, done));
+    }
+
+    private boolean follows(long term) {
+        return division.getInfo().getCurrentTerm() == term && division.getInfo().isFollower() && log.keptTerm() == term;
+    }
+
+    private byte[] rejected(AppendEntriesReplyProto reply) {
+        if (reply.getResult() != AppendResult.NOT_LEADER) {
+            throw unavailable("has left the sender's term");
+        }
+        return reply.toByteArray();
     }
 
     /**
@@ -145,14 +169,13 @@ final class RaftInbox implements AutoCloseable {
      */
     private CompletableFuture<AppendEntriesReplyProto> handToRatis(AppendEntriesRequestProto request)
             throws IOException {
-        RaftServerAsynchronousProtocol ratis = (RaftServerAsynchronousProtocol) division;
         TermIndex last = request.getEntriesCount() == 0
                 ? null
                 : TermIndex.valueOf(request.getEntriesList().getLast());
         if (last == null || last.getIndex() + 1 >= log.getNextIndex() || !log.contains(last)) {
-            return ratis.appendEntriesAsync(request);
+            return ratis().appendEntriesAsync(request);
         }
-        return ratis.appendEntriesAsync(request.toBuilder()
+        return ratis().appendEntriesAsync(request.toBuilder()
                         .clearEntries()
                         .setPreviousLog(last.toProto())
                         .build())
@@ -165,36 +188,22 @@ final class RaftInbox implements AutoCloseable {
                         : reply);
     }
 
-    /**
-     * Ratis checks the term under its lock and writes the entries after leaving it. A vote in between goes to a candidate
-     * that lacks them, so they must not count towards a commit. A vote is decided and its term taken under that lock.
-     */
-    private void requireTerm(long term) {
-        synchronized (division) {
-            if (division.getInfo().getCurrentTerm() != term) {
-                throw unavailable("has left term " + term);
-            }
-        }
-    }
-
     private byte[] stored(RaftCall call, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
-        // Ratis tries only once to store a new term, and then goes on in it.
-        if (log.keptTerm() < request.getLeaderTerm()) {
-            owner.failed(new IOException("term " + request.getLeaderTerm() + " could not be stored"));
-            throw unavailable("cannot store its term");
-        }
+        leaderHeardMs = Elapsed.nowMs();
         leaderCommitIndex = call.commitIndex();
         if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() > 0) {
             // A repeat that went in as a heartbeat has waited for nothing.
             if (log.getFlushIndex() < reply.getMatchIndex()) {
                 throw unavailable("is still syncing");
             }
-            backlog.add(call.proto().length);
+            request.getEntriesList().forEach(entry -> backlog.add(entry.getSerializedSize()));
         }
         if (log.getLastCommittedIndex() < call.resumeIndex() - 1) {
             owner.needsCheckpoint(call.resumeIndex() - 1);
         }
-        owner.committed();
+        if (request.getEntriesCount() == 0 || backlog.bytes() >= WORTH_WAKING_BYTES) {
+            owner.committed();
+        }
         return reply.toByteArray();
     }
 
@@ -230,6 +239,10 @@ final class RaftInbox implements AutoCloseable {
             result = CompletableFuture.failedFuture(e);
         }
         return result.exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)));
+    }
+
+    private RaftServerAsynchronousProtocol ratis() {
+        return (RaftServerAsynchronousProtocol) division;
     }
 
     private Refusal unavailable(String why) {

@@ -40,6 +40,7 @@ public final class RaftMember implements AutoCloseable {
 
     final TransportRpc rpc;
     final RaftInbox inbox;
+    final ElectionTimer electionTimer;
     final RaftServer.Division division;
     private final PeerId self;
     private final DiskLog entries;
@@ -57,8 +58,6 @@ public final class RaftMember implements AutoCloseable {
 
     private volatile @Nullable ParsedVoters parsed;
     private long notCandidateMs = Elapsed.nowMs();
-    private long lastFlushIndex;
-    private long lastFlushedMs = Elapsed.nowMs();
 
     /**
      * What a member starts from.
@@ -78,7 +77,7 @@ public final class RaftMember implements AutoCloseable {
     public RaftMember(RaftNetwork network, ShardId shard, Origin origin, RaftOwner owner) throws IOException {
         self = origin.self();
         entries = new DiskLog(origin.folder(), origin.contents(), origin.mark(), this::synced);
-        hooks = new RatisHooks(owner, origin.base());
+        hooks = new RatisHooks(owner, origin.base(), this::leadsAlone);
         rpc = new TransportRpc(network, shard, owner, entries, this::lead);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.toString()))
@@ -94,6 +93,7 @@ public final class RaftMember implements AutoCloseable {
         RatisInternals.install(division, log);
         lead = new DirectLead(self, rpc, division, this::voters);
         inbox = new RaftInbox(division, log, owner, backlog);
+        electionTimer = new ElectionTimer(self, division, inbox, this::voters);
         leadership = new Leadership(self, rpc, division, lead, this::voters);
     }
 
@@ -141,9 +141,13 @@ public final class RaftMember implements AutoCloseable {
         return known.voters();
     }
 
-    /** Never past what this member has synced. */
+    /** It may be past what this member itself has synced. */
     public long commitIndex() {
         return log.getLastCommittedIndex();
+    }
+
+    public long syncedIndex() {
+        return entries.syncedIndex();
     }
 
     /** The commit index that a leader last sent, or -1. */
@@ -209,14 +213,9 @@ public final class RaftMember implements AutoCloseable {
         entries.trim(base.index(), keepBytes);
     }
 
-    /** Whether entries have waited for the disk for too long. For one thread, which asks regularly. */
+    /** Whether an entry has waited for the disk for too long. */
     public boolean isDiskStalled() {
-        long flushIndex = log.getFlushIndex();
-        if (flushIndex != lastFlushIndex || flushIndex + 1 >= log.getNextIndex()) {
-            lastFlushIndex = flushIndex;
-            lastFlushedMs = Elapsed.nowMs();
-        }
-        return Elapsed.nowMs() - lastFlushedMs >= RaftTiming.STALL_MS;
+        return entries.unsyncedForMs() >= RaftTiming.STALL_MS;
     }
 
     @Override
@@ -257,6 +256,10 @@ public final class RaftMember implements AutoCloseable {
 
     private static List<PeerId> peerIds(Collection<RaftPeer> peers) {
         return peers.stream().map(peer -> PeerId.parse(peer.getId().toString())).toList();
+    }
+
+    private boolean leadsAlone() {
+        return rpc.links.isEmpty() && leadership.isElected();
     }
 
     private DirectLead lead() {

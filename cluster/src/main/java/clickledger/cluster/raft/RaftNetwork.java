@@ -86,6 +86,7 @@ public final class RaftNetwork implements AutoCloseable {
     private void beat() {
         Map<Integer, List<Beat>> byNode = new HashMap<>();
         for (RaftMember member : members.values()) {
+            member.electionTimer.check(timer, blocking);
             for (FollowerLink link : member.rpc.links) {
                 RaftCall call = link.heartbeat();
                 if (call != null) {

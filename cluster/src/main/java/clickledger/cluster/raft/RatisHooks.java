@@ -2,6 +2,7 @@ package clickledger.cluster.raft;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -17,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RatisHooks extends BaseStateMachine {
     private final RaftOwner owner;
+    private final BooleanSupplier lone;
 
     private volatile @Nullable SnapshotInfo snapshot;
 
-    RatisHooks(RaftOwner owner, @Nullable LogBase base) {
+    RatisHooks(RaftOwner owner, @Nullable LogBase base, BooleanSupplier lone) {
         this.owner = owner;
+        this.lone = lone;
         if (base != null) {
             checkpointed(base);
         }
@@ -34,7 +37,9 @@ final class RatisHooks extends BaseStateMachine {
     /** All that a member without followers hears of the commits that Ratis makes. */
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
-        owner.committed();
+        if (lone.getAsBoolean()) {
+            owner.committed();
+        }
     }
 
     /** Ratis needs an answer, but only for its own reads and snapshots, which are not used. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
@@ -31,6 +32,8 @@ final class RatisLog extends RaftLogBase {
     private final VoteFile vote;
     private final MarkFile.Slot mark;
     private final RaftOwner owner;
+
+    private final AtomicLong commitIndex = new AtomicLong(getSnapshotIndex());
 
     private volatile RaftStorageMetadata kept = RaftStorageMetadata.getDefault();
 
@@ -112,6 +115,19 @@ final class RatisLog extends RaftLogBase {
         return entries.syncedIndex();
     }
 
+    @Override
+    public long getLastCommittedIndex() {
+        return commitIndex.get();
+    }
+
+    /** Unlike Ratis's, it doesn't wait for this member's disk if a majority of the others have synced the entry. */
+    @Override
+    public boolean updateCommitIndex(long index, long currentTerm, boolean isLeader) {
+        Slot slot = entries.slot(index);
+        boolean committed = slot != null && (!isLeader || slot.term == currentTerm);
+        return committed && commitIndex.getAndAccumulate(index, Math::max) < index;
+    }
+
     /** Only for Ratis's walk through the committed entries, which has nothing to do for a blank one. */
     @Override
     public LogEntryProto get(long index) {
@@ -128,8 +144,17 @@ final class RatisLog extends RaftLogBase {
                 .toArray(LogEntryHeader[]::new);
     }
 
+    /**
+     * A leader's append. Ratis leaves its lock between winning an election and taking the lead, and then checks only that
+     * it is a candidate, which by then it could be again, in a term that it has not won.
+     */
     @Override
     protected CompletableFuture<Long> appendEntryImpl(LogEntryProto entry, @Nullable TransactionContext unused) {
+        if (entry.getTerm() != kept.getTerm() || !kept.getVotedFor().equals(division.getId())) {
+            IllegalStateException usurped = new IllegalStateException("it was not elected in term " + entry.getTerm());
+            owner.failed(usurped);
+            throw usurped;
+        }
         return entries.append(entry);
     }
 

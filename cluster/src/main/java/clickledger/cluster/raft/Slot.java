@@ -1,5 +1,6 @@
 package clickledger.cluster.raft;
 
+import clickledger.cluster.net.Elapsed;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -11,6 +12,7 @@ final class Slot {
     final long index;
     final int sizeBytes;
     final boolean namesVoters;
+    final long addedMs = Elapsed.nowMs();
     final CompletableFuture<Long> synced = new CompletableFuture<>();
 
     /** Null once it is only on disk. One that names the voters stays. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -146,7 +147,9 @@ final class TransportRpc implements ServerFactory, RaftServerRpc {
     private byte[] await(RaftRpcRequestProto header, RaftCall.Kind kind, byte[] proto) throws IOException {
         int node = PeerId.parse(header.getReplyId().toStringUtf8()).node();
         try {
-            return send(node, new RaftCall(shard, kind, proto, -1, 0)).get().proto();
+            return send(node, new RaftCall(shard, kind, proto, List.of(), -1, 0))
+                    .get()
+                    .proto();
         } catch (ExecutionException e) {
             throw new IOException(e.getCause());
         } catch (InterruptedException _) {

@@ -1,6 +1,7 @@
 package clickledger.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.cluster.identity.Mark;
@@ -16,7 +17,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -75,20 +76,36 @@ class RaftInboxTest {
 
     /** Otherwise the leader commits the entry with this member, and the candidate wins with it and drops the entry. */
     @Test
-    void anEntryIsNotAcknowledgedIfAVoteOvertookIt() throws IOException {
+    void aVoteCannotOvertakeAnAppend() throws Exception {
         CompletableFuture<AppendEntriesReplyProto> answer;
+        FutureTask<Boolean> vote = new FutureTask<>(this::votesForEmptyLog);
+        Thread voter = new Thread(vote);
         // This holds the append between Ratis's check of the term and its write.
         try (var _ = ((RaftLogBase) member.division.getRaftLog()).readLock()) {
             answer = appendFirstEntry();
             await().atMost(PATIENCE).until(RaftInboxTest::anAppendWaitsForTheLog);
-            assertThat(votesForEmptyLog()).isTrue();
+            voter.start();
+            await().atMost(PATIENCE).until(() -> vote.isDone() || voter.getState() == Thread.State.BLOCKED);
         }
-        assertThat(answer)
-                .failsWithin(PATIENCE)
-                .withThrowableOfType(ExecutionException.class)
-                .havingCause()
-                .isInstanceOf(Refusal.class)
-                .withMessageContaining("has left term 1");
+
+        assertThat(vote.get()).isFalse();
+        assertThat(answer.join().getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+    }
+
+    @Test
+    void anAppendOfATermThatAVoteHasEndedIsRefused() throws IOException {
+        assertThat(votesForEmptyLog()).isTrue();
+
+        assertThat(appendFirstEntry().join().getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.NOT_LEADER);
+        assertThat(member.division.getRaftLog().getNextIndex()).isZero();
+    }
+
+    @Test
+    void itLogsNothingOfItsOwnInATermInWhichItDidNotStand() throws IOException {
+        assertThat(votesForEmptyLog()).isTrue();
+
+        assertThatThrownBy(() -> member.division.getRaftLog().append(2, member.division.getRaftConf()))
+                .hasMessageContaining("not elected in term 2");
     }
 
     /** Otherwise the old voters could elect a leader beside the new ones. */
@@ -150,9 +167,8 @@ class RaftInboxTest {
         if (entry.getIndex() > 0) {
             append.setPreviousLog(TermIndexProto.newBuilder().setTerm(1).setIndex(entry.getIndex() - 1));
         }
-        byte[] request = append.build().toByteArray();
         return member.inbox
-                .receive(LEADER.node(), new RaftCall(SHARD, RaftCall.Kind.APPEND, request, -1, 0))
+                .receive(LEADER.node(), RaftCall.ofAppend(SHARD, append, -1, 0))
                 .thenApply(
                         answer -> JavaUtils.callAsUnchecked(() -> AppendEntriesReplyProto.parseFrom(answer.proto())));
     }
@@ -197,42 +213,5 @@ class RaftInboxTest {
 
         @Override
         public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {}
-    }
-
-    private static final class IdleOwner implements RaftOwner {
-        @Override
-        public void committed() {}
-
-        @Override
-        public void roleChanged() {}
-
-        @Override
-        public void failed(Throwable cause) {}
-
-        @Override
-        public void needsCheckpoint(long index) {}
-
-        @Override
-        public void forgot(String what) {}
-
-        @Override
-        public long appliedIndex() {
-            return -1;
-        }
-
-        @Override
-        public long maxBacklogBytes() {
-            return Long.MAX_VALUE;
-        }
-
-        @Override
-        public boolean fitToLead() {
-            return false;
-        }
-
-        @Override
-        public boolean diskLow() {
-            return false;
-        }
     }
 }

@@ -22,6 +22,9 @@ import java.util.Arrays;
 public final class DirectFile extends OutputStream {
     private static final int PIECE_BYTES = 1 << 20;
 
+    /** Below this, zeros ahead cost less than the file system's record of a longer file at every sync. */
+    private static final int SMALL_SYNC_BYTES = 128 << 10;
+
     private static final OpenOption DIRECT = directOption();
 
     private final FileChannel channel;
@@ -30,6 +33,9 @@ public final class DirectFile extends OutputStream {
 
     /** Where in the file the buffer begins. */
     private long bufferOffset;
+
+    private long syncedBytes;
+    private long paddedBytes;
 
     /** @param buffer from {@link #newBuffer}, and this file's alone until it is closed */
     public DirectFile(Path path, ByteBuffer buffer) throws IOException {
@@ -83,7 +89,7 @@ public final class DirectFile extends OutputStream {
     public void write(byte[] bytes, int offset, int length) throws IOException {
         for (int done = 0; done < length; ) {
             if (!buffer.hasRemaining()) {
-                drain();
+                drain(blockBytes);
             }
             int count = Math.min(length - done, buffer.remaining());
             buffer.put(bytes, offset + done, count);
@@ -92,13 +98,15 @@ public final class DirectFile extends OutputStream {
     }
 
     public void sync() throws IOException {
-        drain();
+        boolean small = sizeBytes() - syncedBytes < SMALL_SYNC_BYTES;
+        drain(small && sizeBytes() > paddedBytes ? PIECE_BYTES : blockBytes);
         channel.force(false);
+        syncedBytes = sizeBytes();
     }
 
     /** Makes the file durable at its true length. Nothing may be written afterwards. */
     void finish() throws IOException {
-        drain();
+        drain(blockBytes);
         channel.truncate(sizeBytes());
         channel.force(false);
     }
@@ -111,15 +119,16 @@ public final class DirectFile extends OutputStream {
         }
     }
 
-    private void drain() throws IOException {
+    /** Writes the buffer, padded to a multiple of {@code unitBytes}, and keeps its unfinished block. */
+    private void drain(int unitBytes) throws IOException {
         int filled = buffer.position();
-        MemorySegment.ofBuffer(buffer)
-                .asSlice(0, wholeBlocks(filled, blockBytes) - filled)
-                .fill((byte) 0);
-        ByteBuffer blocks = buffer.slice(0, wholeBlocks(filled, blockBytes));
+        int padded = wholeBlocks(filled, unitBytes);
+        MemorySegment.ofBuffer(buffer).asSlice(0, padded - filled).fill((byte) 0);
+        ByteBuffer blocks = buffer.slice(0, padded);
         while (blocks.hasRemaining()) {
             channel.write(blocks, bufferOffset + blocks.position());
         }
+        paddedBytes = Math.max(paddedBytes, bufferOffset + padded);
         int finished = filled - filled % blockBytes;
         buffer.limit(filled).position(finished).compact();
         bufferOffset += finished;

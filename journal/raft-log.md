@@ -1,0 +1,73 @@
+# A log of our own
+
+## The problem
+
+With [Ratis's log](replication-library.md), a 50 KB entry cost 3.0 ms of CPU over three replicas. At 1 million attempts/s Ratis's
+threads took 0.70 core, and at 250,000/s 0.40. The profile showed four causes: each segment was first filled with zeros, all bytes
+went through the page cache, the CRC was summed in Java, and every commit woke three more threads.
+
+## What a durable append must cost
+
+[LogFloor](experiments/LogFloor.java) on ext4 without a journal, in a busy 32-core VM. CPU of the writing thread in µs, of which
+about 45 are its own wake-up. One run.
+
+| way | 4 KB | 48 KB | 488 KB |
+|---|---|---|---|
+| Zeros ahead, through the page cache, as Ratis does | 328 | 278 | 1,829 |
+| Appended, through the page cache | 311 | 280 | 1,825 |
+| Over an old file, through the page cache | 214 | 208 | 1,058 |
+| Appended, direct I/O | 268 | 272 | 396 |
+| Over an old file, direct I/O | 207 | 180 | 281 |
+
+I had blamed the zeros. They cost almost no CPU; the first touch of fresh pages does. And three syncs take 0.6 ms before anything is
+sent, which leaves little of the 1 ms an entry that we aimed at, whatever the library.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Tune Ratis's log | It has no setting for direct I/O or the CRC |
+| MicroRaft 0.9 over a log of ours | Read, not built. It snapshots only at the entry last applied, while our checkpoints finish behind that; it keeps the log in a ring of fixed length; it finds a follower's end one round trip an entry; and it answers each commit with another message. Each needs a workaround, as Ratis did |
+| Raft of our own, in the seeded simulation | Not built. It would leave the least code, but elections and changes of voters are where a library's years of use count most |
+| One log and sync for all of a node's shards | Not built. It could save at most two thirds of 0.24 core at 250,000/s, needs a migration, and makes one flipped bit cost every shard its vote |
+| Recycled segments | Not built. Old bytes in place of zeros would hide the difference between a torn write and damage |
+| **Ratis over a log of ours, in Ratis's file format** | Chosen. Nothing migrates, and the checks at start stay as they were |
+
+The price is reflection, since Ratis has an interface for its log but no way to supply one. In return six workarounds went: the
+directory sync after a roll, the sync of the vote's folder, the marks around a truncation, stopping the cache's thread before a
+close, holding back a write's failure, and the dozing updater.
+
+Zeros ahead came back for small syncs only. They made a sync of 4 to 120 KB about 20% cheaper (208 to 231 µs against 260 to 307 at
+40 KB, three runs each), and double the bytes written just when those are few.
+
+## Results
+
+Cores over three nodes in `clickledger bench`, single runs while other work loaded the machine.
+
+| | Ratis's log | ours |
+|---|---|---|
+| Log and Ratis threads at 1 million/s | 0.70 | 0.35 |
+| The same at 250,000/s | 0.40 | 0.26 |
+| p99 through the minute of a kill | 296 ms | 51 ms |
+
+The last row's first figure is the release's, from a quiet machine. The second also owes to a pre-touched heap, and to followers that stand in turn after 330 ms. Ratis's timer took 300 to 1,000.
+
+## What lost
+
+[Sending to a bare majority](experiments/bare-quorum.patch) at once, to the rest with the next heartbeat, and to all if a commit takes
+4 ms. At 250,000/s the log threads fell from 0.24 to 0.19 core and the network threads from 0.46 to 0.43, 3% of the whole. The p99
+rose from 25.3 to 28.5 ms, past its target. One run each. Followers that merely *apply* once a heartbeat cost no latency, and stayed.
+
+## Two more ways to lose data
+
+Replacing the log meant reading all that Ratis does around it.
+
+- When a follower replaces an uncommitted tail, Ratis first notes the changes of voters that the append carries. Its log then reports
+  each dropped entry, and Ratis forgets all changes from there on, the new ones included. The follower keeps the old voters, and if it
+  wins an election it logs them again. `RaftInboxTest` reproduces this on 0.1.0. Our log makes no such report.
+- Ratis leaves its lock between winning an election and taking the lead, and then checks only that it is a candidate. A thread that is
+  held up for an election timeout could lead a term that it never won. This is from reading, and was not reproduced. The log now
+  refuses a leader's entry unless the stored vote of that term is for itself.
+
+An append no longer waits for anything, so it now runs wholly under Ratis's lock. A vote can't overtake it, where before we noticed
+afterwards that one had.
