@@ -74,7 +74,7 @@ A gap is a time in which no node confirmed a request that touched every click sh
 
 In run 3 the generator confirmed only about 8,000 attempts/s for its first 45 s, when delay, loss and a power cut met its
 warm-up. The recorder had no gap over 0.8 s in that time, so the cause is probably in the generator's client, perhaps its opening
-thousands of TLS connections at once. We did not establish it.
+thousands of TLS connections at once. [It was reproduced later](load-generator.md#a-storm-of-handshakes).
 
 ## Not covered
 

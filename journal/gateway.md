@@ -39,7 +39,7 @@ nothing (a minimum of 408 ns either way).
 
 The [hand-written reader](experiments/plain-json/README.md) saves 0.2 to 0.3 µs a click. I had guessed at four times faster, and
 got two. It was in the product for a few minutes. It is a second JSON reader whose every difference from the first is a billing
-bug, and the whole path then took 9 µs, so it went out again. It is the first thing to take up if the rest gets near 3 µs.
+bug, and the whole path then took 9 µs, so it went out again. [Other libraries](parsers.md) were compared later.
 
 One parser reads a whole body, since one for each line would cost objects for each click. But a parser can't resume after a
 syntax error, so a broken body is read again in pieces. For an array I first meant to split at commas and reject what doesn't
@@ -58,7 +58,7 @@ nodes, one run each, back to back:
 | A 2 ms timer for each shard; answers handed to an HTTP thread | 3.13 | 3.66 | 15.5 ms |
 | One round for all shards, sent by the first request after 3 ms; answers shared out where they arrive | 2.66 | 2.88 | 18.0 ms |
 
-The second ships. At this rate most of the cost is still not parsing: at about 1 million a second on a quiet machine, the first
+The second shipped in 0.1.0, and [the beat](beat.md) has replaced it. At this rate most of the cost is still not parsing: at about 1 million a second on a quiet machine, the first
 design's HTTP threads took 1.0 to 1.3 µs an attempt. Not built: a queue for each HTTP thread, which saves a lock and multiplies the
 messages; and one message in flight for each shard, which needs no timer but adds a whole commit to the latency.
 

@@ -62,3 +62,25 @@ resent, and the CPU figures read zero because `/proc` could not be opened. The c
 
 As a cross-check, 1,750,000 attempts went to the Kafka and Flink pipeline. The generator said that they held 1,697,583 distinct
 clicks, and Flink counted 1,697,583.
+
+## Limits that were the generator's own
+
+- **The window.** A connection carries one request, so 3,072 connections held 307,000 attempts. At 3 million/s any answer slower than 100 ms
+  would have lowered the rate with the servers idle. The default is now 0.3 s of requests where that is more. Against a server that only
+  answers, after 25 ms, 3 million/s took 2.6 of the generator's 6 cores.
+- **I/O threads.** A request costs the client about 28 µs, half of it in the kernel. At 100,000 requests/s its three I/O threads were nearly
+  saturated, and their queues were booked as the cluster's latency: a median of 47 ms, against 15.6 ms with five threads and the same servers.
+
+## A storm of handshakes
+
+In a fault run over TLS, the generator once confirmed 8,000 attempts/s for 45 s while another client saw a healthy cluster. The same
+collapse was later seen twice with no fault at all, on cold nodes. Each waiting request opened a connection of its own, so one slow moment
+began 3,000 handshakes. Those ran on the threads that carry requests, at both ends, which made the next requests wait and time out too.
+
+Both ends changed. The client opens at most two connections at a time in each pool. That doesn't help a node whose many clients all move to
+it at once, so nodes now run handshakes on a pool, with a bounded queue. One cold gateway at 83,000 attempts/s met 4,000 new connections:
+
+| handshakes run on | the other requests' p50 / p99 | the new connections |
+|---|---|---|
+| the network threads | 4,817 / 9,585 ms | all open after 10.7 s |
+| a pool of two threads | 14 / 52 ms | 2,476 open after 9.7 s; 1,524 closed at once, to try again |

@@ -11,6 +11,8 @@ import java.util.concurrent.Executor;
 
 /** A network thread. Under load it works in rounds, which {@link PacedIo} times. */
 public final class NetworkLoop extends SingleThreadIoEventLoop {
+    private final Executor endOfRound = this::atEndOfRound;
+
     private NetworkLoop(IoEventLoopGroup group, Executor thread, IoHandlerFactory io) {
         super(group, thread, io);
     }
@@ -26,10 +28,14 @@ public final class NetworkLoop extends SingleThreadIoEventLoop {
     }
 
     /**
-     * Runs a task on this thread once the round's requests have been read: on the next beat under load, and otherwise
-     * as soon as the sockets are drained. Safe for any thread.
+     * Runs tasks on this thread once the round's requests have been read: on the next beat under load, and otherwise
+     * as soon as the sockets are drained. Safe for any thread, and always the same object.
      */
-    public void atEndOfRound(Runnable task) {
+    public Executor endOfRound() {
+        return endOfRound;
+    }
+
+    private void atEndOfRound(Runnable task) {
         if (inEventLoop()) {
             ((PacedIo) ioHandler()).atEndOfRound(() -> safeExecute(task));
         } else {

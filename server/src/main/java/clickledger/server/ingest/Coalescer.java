@@ -1,10 +1,10 @@
 package clickledger.server.ingest;
 
-import clickledger.server.http.NetworkLoop;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 
 /**
  * Joins the parts of many HTTP requests into one message for each click shard. The messages leave when the last of the
@@ -17,28 +17,32 @@ final class Coalescer<P extends Part> {
     private final Object sending = new Object();
 
     // Guarded by this.
-    private final Set<NetworkLoop> gathering = new HashSet<>();
-    private final Set<NetworkLoop> ended = new HashSet<>();
+    private final Set<Executor> gathering = new HashSet<>();
+    private final Set<Executor> ended = new HashSet<>();
     private List<Batch.Routed<P>> gathered = new ArrayList<>();
 
     Coalescer(List<ShardQueue<P>> queues) {
         this.queues = queues;
     }
 
-    /** The outcome of each part completes in any case. */
-    synchronized void add(List<Batch.Routed<P>> parts, NetworkLoop loop) {
+    /**
+     * The outcome of each part completes in any case.
+     *
+     * @param thread stands for the network thread, and runs a task at the end of its round
+     */
+    synchronized void add(List<Batch.Routed<P>> parts, Executor thread) {
         for (Batch.Routed<P> routed : parts) {
             if (queues.get(routed.shard()).admit(routed.part())) {
                 gathered.add(routed);
             }
         }
-        if (gathering.add(loop)) {
-            loop.atEndOfRound(() -> endRound(loop));
+        if (gathering.add(thread)) {
+            thread.execute(() -> endRound(thread));
         }
     }
 
-    private void endRound(NetworkLoop loop) {
-        if (isLastToEnd(loop)) {
+    private void endRound(Executor thread) {
+        if (isLastToEnd(thread)) {
             synchronized (sending) {
                 send(takeGathered());
             }
@@ -46,9 +50,9 @@ final class Coalescer<P extends Part> {
     }
 
     /** A thread that is a whole round behind is not waited for. */
-    private synchronized boolean isLastToEnd(NetworkLoop loop) {
-        gathering.remove(loop);
-        boolean last = !ended.add(loop) || ended.containsAll(gathering);
+    private synchronized boolean isLastToEnd(Executor thread) {
+        gathering.remove(thread);
+        boolean last = !ended.add(thread) || ended.containsAll(gathering);
         if (last) {
             ended.clear();
         }

@@ -69,7 +69,7 @@ final class Intake<P extends Part> {
         for (Batch.Routed<P> routed : batch.parts()) {
             results = results.thenCombine(routed.part().outcome(), Intake::append);
         }
-        coalescer.add(batch.parts(), call.loop());
+        coalescer.add(batch.parts(), call.loop().endOfRound());
         int items = batch.items();
         return results.thenApplyAsync(all -> WriteAnswer.of(items, all, countsPending), call.loop());
     }

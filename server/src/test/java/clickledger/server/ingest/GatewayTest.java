@@ -45,7 +45,7 @@ class GatewayTest {
         cluster.close();
     }
 
-    private static Stream<String> idsOn(int shard, String prefix) {
+    static Stream<String> idsOn(int shard, String prefix) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> prefix + i)
                 .filter(id -> FakeCluster.SPEC.clickShardOf(id).index() == shard);

@@ -1,0 +1,49 @@
+# The beat
+
+## The problem
+
+In 0.1.0 the HTTP and peer threads took 1.4 cores at 250,000 attempts/s, or 5.5 µs an attempt, of which parsing was a tenth. They were
+woken 9,000 times a second, and on this virtual machine a wake-up, with the cold caches after it, costs about as much as a whole request.
+Each request woke a network thread twice. Each gateway sent to each shard every 3 to 6 ms, though a shard made an entry only every 10 ms.
+
+## Options
+
+| option | |
+|---|---|
+| A longer linger in the gateway | Its wait adds to the leader's, since the two timers know nothing of each other: up to 20 ms before the commit starts. Not built. |
+| One message in flight to each shard | As few messages, and no timer. But a click waits for the last commit and then for the next entry. Not built. |
+| The leader tells each gateway when its next entry leaves | Needs no clocks, but each shard has its own moment, so a gateway wakes once for each. Not built. |
+| One set of threads for HTTP and peers | Saves a hand-off a round, but a flood of requests could delay heartbeats and votes. Not built. |
+| **Rounds on beats of the wall clock** | One wait in place of two, and all of a round's work falls together. Chosen. |
+
+Nodes already need clocks within 2 s, and in practice have them within a millisecond. With worse clocks a leader makes an entry for each
+gateway's message, which costs CPU and no latency.
+
+A thread that waits on its sockets is woken by each request, whatever it then does. So under load it doesn't: `PacedIo` wraps Netty's own
+selector, sleeps, and then asks it without waiting. Answers still wake the thread at once, since waiting for the next beat would add 5 ms.
+
+## Measured
+
+Three nodes on 10 cores, one run each. The rest of the machine was busy, so CPU figures are high by up to a third.
+
+| at 250,000/s | HTTP threads, cores | peer threads | their wake-ups/s | p50, ms |
+|---|---|---|---|---|
+| 0.1.0 | 0.61 | 0.77 | 9,050 | 13.5 |
+| The beat, fewer threads, and the transport's changes below | 0.41 | 0.42 | 4,550 | 11.8 |
+
+The peer threads carry Raft's messages too. Counting messages by the millisecond showed the rounds in step: 86% of the gateways' messages
+left in the beat's first millisecond, 81% of the appends in its fourth, and 85% of the answers in its fifth and sixth. About one round in
+six sends twice, when one thread has finished before the other has read anything. That costs 3% of the messages, and was left.
+
+One gateway alone, before a stub of the shards, takes 0.80 µs an attempt at 1 million/s: half in parsing, a quarter in the kernel, and the
+rest in Netty and our own handling. A Netty server that only answers took 0.33. At 83,000/s one network thread took 0.106 cores and two took
+0.115, so moving connections between threads as the load changes would gain nothing worth its code.
+
+## The transport
+
+A gateway's rows were encoded as CBOR, wrapped in a second record, and encoded again, which made four or five copies on each side. Long arrays now
+leave the CBOR and travel as blocks of their own, copied once on each side. This needed no change to any message, so Raft's entries and file
+copies gained too. Writes to one peer share a flush.
+
+Calls within a node had a `CompletableFuture.orTimeout` each. Setting and cancelling those woke the JDK's timer thread 1,700 times a second
+over three nodes, for timeouts that never fire. `Deadlines` sets a timer only for the earliest.
