@@ -41,8 +41,21 @@ Everything that grows by segment levels off at day 62, when the id index lets it
 within its noise. What still grows is by the day, not by the click: about 150 bytes in a click checkpoint, 470 in a ledger's
 and 840 in the control shard's, which is half a megabyte a year.
 
-Open files still rose by 2 a day, and RSS by 43 MB over the last 30 days, which we have not explained. The whole run took about
-five minutes, and a file is closed only after five idle minutes or when a replica has 1,024 open, so the count is bounded but
-this run doesn't show it falling. `NinetyDaysTest` holds the click checkpoint's growth in the simulation.
+Open files still rose by 2 a day. The whole run took about five minutes, and a file is closed only after five idle minutes or when a
+replica has 1,024 open, so the count is bounded but this run doesn't show it falling. `NinetyDaysTest` holds the click checkpoint's
+growth in the simulation.
+
+RSS rose by 43 MB over the last 30 days, which looked like a leak. So we ran 150 days at 9f1d113, with the JVM's native memory tracking:
+
+| day | 30 | 60 | 70 | 80 | 90 | 100 | 110 | 120 | 130 | 140 | 150 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| anonymous RSS, MB | 646 | 640 | 655 | 674 | 668 | 666 | 668 | 657 | 698 | 692 | 684 |
+| of which the heap's touched pages | 354 | 360 | 366 | 366 | 366 | 366 | 366 | 366 | 374 | 376 | 376 |
+| live heap | 20 | 21 | 21 | 21 | 21 | 22 | 22 | 22 | 22 | 22 | 22 |
+| all that the JVM has committed | 727 | 731 | 730 | 731 | 731 | 731 | 732 | 732 | 735 | 735 | 734 |
+
+From day 30 to 150 RSS rose 38 MB, in steps. Of that, 22 MB are pages of the fixed heap that a local node touches for the first time, and 7 MB
+the JVM's own, mostly compiled code; both have a ceiling. The rest is smaller than the 20 to 40 MB by which neighbouring readings differ.
+We found no leak, though the first run can't be taken apart in this way any more.
 
 Not flat: the links and their directory entries, one per file for ever, and the time that a start or a scrub takes to visit them.

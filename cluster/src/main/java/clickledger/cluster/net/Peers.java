@@ -2,6 +2,7 @@ package clickledger.cluster.net;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.host.ReplicaReport;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.time.InstantSource;
@@ -20,12 +21,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What this node knows of the others, from heartbeats: who is up, what each hosts and leads, and their clocks. It
  * needs no quorum. Apart from the clocks it gives hints only; a wrong one costs a retry.
  */
 public final class Peers {
+    private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
     private static final long ROUND_MS = 500;
     private static final long TIMEOUT_MS = 2000;
 
@@ -37,6 +41,7 @@ public final class Peers {
     private final long bootId = ThreadLocalRandom.current().nextLong();
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> answering = new ConcurrentHashMap<>();
+    private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private final AtomicBoolean announcing = new AtomicBoolean();
     private volatile Supplier<@Nullable List<ReplicaReport>> ownReports = () -> null;
@@ -165,9 +170,18 @@ public final class Peers {
                 transport.reset(node);
             }
             if (wasUp != (failure == null)) {
+                logChange(node, failure);
                 findLeaders();
             }
         });
+    }
+
+    private void logChange(int node, @Nullable Throwable failure) {
+        if (failure == null && lost.remove(node)) {
+            LOG.info("node {} answers again", node);
+        } else if (failure != null && !transport.timers().isShutdown() && lost.add(node)) {
+            LOG.warn("node {} is down: {}", node, Refusal.of(failure).getMessage());
+        }
     }
 
     /** Numbered under the lock, so that a higher sequence never carries older reports. */
