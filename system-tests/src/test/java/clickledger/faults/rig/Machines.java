@@ -7,11 +7,9 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.faults.clients.Patience;
+import clickledger.support.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,27 +21,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** A local cluster's processes, disks, clocks and network, and all that can be done to them. Each act is noted. */
 public final class Machines implements AutoCloseable {
-    private static final int PORT_SLOTS = 135;
-    private static final int MAX_NODES = 9;
-
     private final Network network = new Network();
     private final Map<Integer, SmallDisk> smallDisks = new HashMap<>();
     private final Consumer<String> note;
     private final LocalCluster cluster;
     private final List<String> jvmOptions;
-    private final ServerSocket claim;
     private final int port;
     private int slotsUsed;
 
     Machines(Scenario scenario, Path folder, Consumer<String> note) throws IOException {
         this.note = note;
-        claim = claimPorts();
-        port = claim.getLocalPort() - MAX_NODES;
+        port = Ports.free();
         slotsUsed = scenario.nodes;
         cluster = LocalCluster.create(
                 folder,
@@ -210,7 +202,6 @@ public final class Machines implements AutoCloseable {
         kill(all());
         network.close();
         smallDisks.values().forEach(SmallDisk::close);
-        claim.close();
     }
 
     private void signal(String signal, int node) throws IOException {
@@ -228,36 +219,5 @@ public final class Machines implements AutoCloseable {
 
     private void note(String act, int... nodes) {
         note.accept(nodes.length == 0 ? act : act + " " + Arrays.toString(nodes));
-    }
-
-    /**
-     * Listens just after the ports of up to nine nodes, from 30,000. That keeps other trials off them, in any process,
-     * though a killed node's ports look free.
-     */
-    private static ServerSocket claimPorts() throws IOException {
-        for (int slot = 0; slot < PORT_SLOTS; slot++) {
-            int port = 30_000 + slot / 5 * 100 + slot % 5 * 10;
-            ServerSocket claim;
-            try {
-                claim = new ServerSocket(port + MAX_NODES, 1, InetAddress.getLoopbackAddress());
-            } catch (BindException _) {
-                continue;
-            }
-            if (IntStream.rangeClosed(1, MAX_NODES)
-                    .allMatch(node ->
-                            isFree(LocalCluster.httpPort(port, node)) && isFree(LocalCluster.peerPort(port, node)))) {
-                return claim;
-            }
-            claim.close();
-        }
-        throw new IOException("there are no free ports");
-    }
-
-    private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException _) {
-            return false;
-        }
     }
 }
