@@ -48,6 +48,10 @@ final class PackedRun implements Run {
         return file.file().ref();
     }
 
+    FileStore store() {
+        return file.file().store();
+    }
+
     @Override
     public RowCursor entries() {
         return file.table(ENTRIES);

@@ -18,6 +18,8 @@ import java.util.List;
 
 /** Keeps a ledger replica's runs and statements as packed files. {@code docs/internals/ledger.md} has the format. */
 public final class PackedRunStore implements RunStore {
+    private static final String IN_MEMORY = "unwritten.run";
+
     private final FileStore files;
 
     public PackedRunStore(FileStore files) {
@@ -26,7 +28,7 @@ public final class PackedRunStore implements RunStore {
 
     @Override
     public Packer pack() {
-        RunWriter writer = new RunWriter(new MemoryFileStore(), "unwritten.run");
+        RunWriter writer = new RunWriter(new MemoryFileStore(), IN_MEMORY);
         return new Packer() {
             @Override
             public void add(Row entry) {
@@ -41,6 +43,20 @@ public final class PackedRunStore implements RunStore {
                 }
             }
         };
+    }
+
+    @Override
+    public byte[] bytesOf(Run run) {
+        return ((MemoryFileStore) ((PackedRun) run).store()).bytes(IN_MEMORY);
+    }
+
+    @Override
+    public Run runOf(byte[] bytes, RunSummary summary) {
+        FileStore memory = new MemoryFileStore();
+        try (FileStore.Sink sink = memory.create(IN_MEMORY)) {
+            sink.write(bytes);
+            return new PackedRun(new CheckedFile(memory, sink.finish()), summary);
+        }
     }
 
     @Override

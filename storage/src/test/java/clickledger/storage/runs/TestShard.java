@@ -1,5 +1,6 @@
 package clickledger.storage.runs;
 
+import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
@@ -26,13 +27,19 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** One ledger replica that leads alone, with a log and a checkpoint that outlive its crashes. */
-final class TestShard extends LoneContext<FileStore> {
+final class TestShard extends LoneContext<FileStore> implements Shards {
     static final long GRACE_MS = 22_500_000;
 
     final List<byte[]> log = new ArrayList<>();
     private final LedgerLimits limits;
     private Replica replica;
     Checkpoint checkpoint;
+
+    /** Whom it asks while it follows. Without one, a call to the leader is never answered. */
+    TestShard leader;
+
+    int loans;
+    int fetches;
 
     TestShard(ClusterSpec spec, LedgerLimits limits) {
         this(spec, limits, new MemoryFileStore());
@@ -117,7 +124,45 @@ final class TestShard extends LoneContext<FileStore> {
 
     @Override
     public Shards shards() {
-        throw new AssertionError("a ledger shard calls no other shard");
+        return this;
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
+        return leader == null
+                ? new CompletableFuture<>()
+                : loop.background(() -> {
+                    R answer = leader.call(request);
+                    loans++;
+                    return answer;
+                });
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs) {
+        return noPeer();
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
+        return noPeer();
+    }
+
+    @Override
+    public List<Integer> servingNodes(ShardId shard) {
+        return voters();
+    }
+
+    @Override
+    public CompletableFuture<Done> fetch(int node, FileRef file) {
+        return loop.background(() -> {
+            try (FileStore.Sink sink = files.create(file.name())) {
+                sink.write(((MemoryFileStore) leader.files).bytes(file.name()));
+                sink.finish();
+            }
+            fetches++;
+            return Done.DONE;
+        });
     }
 
     @Override

@@ -60,7 +60,7 @@ public final class PendingSums {
     }
 
     /** Keeps the memory for the next publish, unless this one used little of it. */
-    void clear() {
+    public void clear() {
         boolean oversized = slots.length > MIN_SLOTS && size < slots.length / 16;
         size = 0;
         if (oversized) {

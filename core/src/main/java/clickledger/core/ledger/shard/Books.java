@@ -4,8 +4,6 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.publish.Draft;
-import clickledger.core.ledger.publish.PendingSums;
-import clickledger.core.ledger.publish.Publisher;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ReplicaContext;
@@ -25,7 +23,9 @@ final class Books {
     private static final int MAX_UNFINISHED_STEPS = 4;
 
     private final ReplicaContext context;
-    private final RunStore store;
+    private final Borrower borrower;
+    private final Press press;
+    private final Merges merges;
     private final PublishPace pace;
     private final Shelf shelf;
     private final Statements statements;
@@ -33,16 +33,15 @@ final class Books {
     private final Steps saving;
     private Map<Integer, Chain> chains = new TreeMap<>();
 
-    /** Used only by the steps of {@link #publishing}, so by one thread at a time. */
-    private final PendingSums sums = new PendingSums();
-
     private int pendingSums;
-    private long drafts;
     private long lastCheckpointMs;
 
     Books(ReplicaContext context, RunStore store, LedgerLimits limits, PublishPace pace, LedgerCheckpoint state) {
         this.context = context;
-        this.store = store;
+        borrower = new Borrower(context);
+        press = new Press(
+                context.loop(), store, limits, borrower, state.positions().publishes());
+        merges = new Merges(context, store, limits, borrower);
         this.pace = pace;
         publishing = new Steps(context.loop());
         saving = new Steps(context.loop());
@@ -50,6 +49,7 @@ final class Books {
         shelf = new Shelf(
                 context,
                 store,
+                merges,
                 limits,
                 state.runs(),
                 Positions.lowestThroughMs(state.positions().sources()));
@@ -67,13 +67,9 @@ final class Books {
 
     /** Sums deltas ahead of their publish, which spreads the work and frees their bytes. */
     void sum(List<byte[]> deltas) {
-        long draftsBefore = drafts;
-        publishing.add(() -> context.loop()
-                .background(() -> {
-                    deltas.forEach(sums::add);
-                    return sums.size();
-                })
-                .thenAccept(size -> pendingSums = drafts == draftsBefore ? size : 0));
+        long draftBefore = press.lastDraft();
+        publishing.add(() ->
+                press.sum(deltas).thenAccept(size -> pendingSums = press.lastDraft() == draftBefore ? size : 0));
     }
 
     /** How many keys the next publish has so far. It may trail. */
@@ -82,18 +78,30 @@ final class Books {
     }
 
     void publish(Draft draft) {
-        drafts++;
         pendingSums = 0;
-        publishing.add(() -> {
-            Map<Integer, Chain> before = chains;
-            return context.loop()
-                    .background(() -> Publisher.publish(draft, sums, before, store))
-                    .thenAccept(result -> {
-                        chains = result.chains();
-                        shelf.add(result.run(), draft.watermarkMs());
-                        pace.observe(result.run().summary().entries(), result.revisingEntries());
-                    });
-        });
+        press.expect(
+                draft,
+                publishing.add(() -> press.print(draft, chains).thenApply(result -> {
+                    chains = new TreeMap<>(result.chains());
+                    shelf.add(result.run(), draft.watermarkMs());
+                    pace.observe(result.run().summary().entries(), result.revisingEntries());
+                    return result;
+                })));
+        if (isCongested()) {
+            borrower.stopWaiting();
+        }
+    }
+
+    void lead(boolean leading) {
+        borrower.lead(leading);
+    }
+
+    CompletableFuture<Loans.LentPublish> lend(Loans.LendPublish request) {
+        return press.lend(request);
+    }
+
+    CompletableFuture<Loans.LentRun> lend(Loans.LendRun request) {
+        return merges.lend(request, shelf.view());
     }
 
     void moveWatermark(long watermarkMs) {

@@ -12,6 +12,8 @@ package clickledger.core.ledger.shard;
  * @param checkpointCommands log entries since the last checkpoint, which ticks alone reach in some minutes
  * @param runEntries the most that a merge may give a run
  * @param runPublishes likewise
+ * @param borrowedBytes of deltas, from which a follower takes a publish from its leader
+ * @param borrowedEntries likewise for a merge
  */
 public record LedgerLimits(
         long pendingBytes,
@@ -21,11 +23,13 @@ public record LedgerLimits(
         int checkpointPublishes,
         int checkpointCommands,
         long runEntries,
-        long runPublishes) {
+        long runPublishes,
+        long borrowedBytes,
+        long borrowedEntries) {
 
     public static final LedgerLimits DEFAULT =
-            new LedgerLimits(96 << 20, 900_000, 512 << 10, 12 << 20, 16, 1000, 100_000_000, 100_000);
+            new LedgerLimits(64 << 20, 900_000, 512 << 10, 12 << 20, 16, 1000, 100_000_000, 100_000, 128 << 10, 50_000);
 
     /** For tests and simulations: a few batches reach every limit. */
-    public static final LedgerLimits TINY = new LedgerLimits(4096, 200, 64, 2048, 2, 16, 20_000, 200);
+    public static final LedgerLimits TINY = new LedgerLimits(4096, 200, 64, 2048, 2, 16, 20_000, 200, 48, 12);
 }

@@ -74,7 +74,7 @@ public final class LedgerReplica implements Replica {
                 if (gather.publish()) {
                     publish();
                     checkpointIfDue(index);
-                } else if (positions.unsummedBytes() >= limits.unsummedBytes()) {
+                } else if (intake != null && positions.unsummedBytes() >= limits.unsummedBytes()) {
                     books.sum(positions.takeUnsummed());
                 }
             }
@@ -129,6 +129,7 @@ public final class LedgerReplica implements Replica {
     @Override
     public void leadershipChanged(boolean leading) {
         stopLeading();
+        books.lead(leading);
         if (leading) {
             reads.lead();
             intake = new Intake(context, positions, pace, books);
@@ -152,6 +153,14 @@ public final class LedgerReplica implements Replica {
                 case Sealing.ClosePeriod close -> {
                     leadersIntake();
                     yield sealing.close(close);
+                }
+                case Loans.LendPublish loan -> {
+                    leadersIntake();
+                    yield books.lend(loan);
+                }
+                case Loans.LendRun loan -> {
+                    leadersIntake();
+                    yield books.lend(loan);
                 }
                 case SaveCheckpoint _ -> context.propose(Wire.encode(new LedgerCommand.Save()));
                 case ListSealedFiles(int period) ->

@@ -24,7 +24,7 @@ final class Shelf {
     private static final int FAN_IN = 4;
 
     private final ReplicaContext context;
-    private final RunStore store;
+    private final Merges merges;
     private final LedgerLimits limits;
     private final List<Filed> filed = new ArrayList<>();
     private final List<Run> inMemory = new ArrayList<>();
@@ -41,9 +41,15 @@ final class Shelf {
     /** A view, and how many reads are using its files. Reads begin on the loop and end on any thread. */
     private record Lease(View view, AtomicInteger readers) {}
 
-    Shelf(ReplicaContext context, RunStore store, LedgerLimits limits, List<Saved> saved, long watermarkMs) {
+    Shelf(
+            ReplicaContext context,
+            RunStore store,
+            Merges merges,
+            LedgerLimits limits,
+            List<Saved> saved,
+            long watermarkMs) {
         this.context = context;
-        this.store = store;
+        this.merges = merges;
         this.limits = limits;
         saved.forEach(
                 run -> filed.add(new Filed(store.openRun(run.file(), run.summary()), run.firstFlush(), run.flushes())));
@@ -85,7 +91,7 @@ final class Shelf {
         if (runs.isEmpty()) {
             return CompletableFuture.completedFuture(saved());
         }
-        return context.loop().background(() -> store.merge(runs)).thenApply(run -> {
+        return merges.of(runs).thenApply(run -> {
             inMemory.subList(0, runs.size()).clear();
             filed.add(new Filed(
                     run,
@@ -141,7 +147,7 @@ final class Shelf {
         Filed first = group.getFirst();
         List<Run> runs = group.stream().map(Filed::run).toList();
         merging.add(first);
-        return context.loop().background(() -> store.merge(runs)).thenAccept(run -> {
+        return merges.of(runs).thenAccept(run -> {
             merging.remove(first);
             int at = filed.indexOf(first);
             filed.subList(at, at + FAN_IN).clear();
