@@ -72,6 +72,9 @@ public final class BenchCommand implements Callable<Integer> {
     NodeFault fault = new NodeFault();
 
     @Mixin
+    DayEnd dayEnd = new DayEnd();
+
+    @Mixin
     ClusterOptions existing = new ClusterOptions();
 
     @Option(names = "--pids", split = ",", paramLabel = "PID", description = "With --url: the processes to measure.")
@@ -86,9 +89,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (existing.given()) {
-            if (fault.kind != null || cores != null || tls || !creation.settings.isEmpty()) {
+            if (fault.kind != null || dayEnd.after != null || cores != null || tls || !creation.settings.isEmpty()) {
                 throw new IllegalArgumentException(
-                        "--fault, --cores, --tls and --set need a cluster that bench starts itself");
+                        "--fault, --seal-after, --cores, --tls and --set need a cluster that bench starts itself");
             }
             measure(existing, Servers.of(pids, dataDirs), () -> CompletableFuture.completedFuture(null));
             return 0;
@@ -100,6 +103,10 @@ public final class BenchCommand implements Callable<Integer> {
         if (WarmStart.ofThisInstallation().filter(WarmStart::exists).isEmpty()) {
             output.progress("the nodes start cold; run clickledger prime first, as you would in production");
         }
+        if (dayEnd.after != null && manualClock() != null) {
+            throw new IllegalArgumentException("--seal-after needs the real clock");
+        }
+        dayEnd.arrange(creation.settings);
         LocalCluster.Shape shape = new LocalCluster.Shape(nodes, manualClock(), creation.settings, tls);
         try (ScratchCluster scratch = new ScratchCluster(place.place, place.keep, shape, launch())) {
             LocalCluster cluster = scratch.start();
@@ -108,10 +115,12 @@ public final class BenchCommand implements Callable<Integer> {
                 output.progress("%s", scratch.describe());
             }
             dataDirs = List.of(cluster.directory());
+            CompletableFuture<?> sealed = dayEnd.watch(ClusterOptions.of(cluster.directory()), output);
             measure(
                     ClusterOptions.of(cluster.directory()),
                     Servers.of(cluster),
                     () -> fault.schedule(scratch, cluster, output));
+            sealed.join();
             scratch.succeeded();
         }
         return 0;

@@ -25,9 +25,6 @@ interface Draft extends Closeable {
     final class Cached implements Draft {
         private static final int BUFFER_BYTES = 128 << 10;
 
-        /** Syncing as we go keeps the log's fsync from queueing behind one large flush. */
-        private static final int SYNC_EVERY_BYTES = 4 << 20;
-
         private final FileChannel channel;
         private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
         private long sizeBytes;
@@ -44,8 +41,8 @@ interface Draft extends Closeable {
                 done += part;
                 if (!buffer.hasRemaining()) {
                     drain();
-                    if (sizeBytes % SYNC_EVERY_BYTES == 0) {
-                        channel.force(false);
+                    if (sizeBytes % Turns.PIECE_BYTES == 0) {
+                        Turns.take(() -> channel.force(false));
                     }
                 }
             }
@@ -72,7 +69,7 @@ interface Draft extends Closeable {
         }
     }
 
-    /** Goes round the page cache. For the thread that opens it alone. */
+    /** Goes round the page cache. For the thread that opens it alone, which gives it a piece at a time. */
     final class Uncached implements Draft {
         private final Arena arena = Arena.ofConfined();
         private final DirectFile file;
@@ -88,7 +85,11 @@ interface Draft extends Closeable {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-            file.write(bytes, offset, length);
+            if (file.sizeBytes() + length > Turns.PIECE_BYTES) {
+                Turns.take(() -> file.write(bytes, offset, length));
+            } else {
+                file.write(bytes, offset, length);
+            }
         }
 
         @Override

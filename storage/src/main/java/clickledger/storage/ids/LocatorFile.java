@@ -28,6 +28,7 @@ final class LocatorFile implements Locator {
     private static final int BUCKET_ROW_BITS = ENTRY_BYTES * Byte.SIZE - IdHash.BITS - KIND_BITS;
 
     private static final int HEADER_INTS = 2;
+    private static final int SCAN_ENTRIES = 16_384;
 
     private static final int LATEST_CLICK = 0;
     private static final int LATEST_DUPLICATE = 1;
@@ -103,6 +104,25 @@ final class LocatorFile implements Locator {
         }
         matches.sort(Comparator.comparingInt(Match::row));
         return matches;
+    }
+
+    /** The decisions of some rows, and null for verdicts. It reads the whole file. */
+    @Nullable
+    Decision[] decisions(int fromRow, int endRow) {
+        @Nullable Decision[] decisions = new Decision[endRow - fromRow];
+        for (int side = 0; side < 2; side++) {
+            int end = bounds((side + 1) << bucketBits, 0)[0];
+            for (int from = bounds(side << bucketBits, 0)[0]; from < end; from += SCAN_ENTRIES) {
+                byte[] entries = readEntries(from, Math.min(end, from + SCAN_ENTRIES));
+                for (int at = 0; at < entries.length; at += ENTRY_BYTES) {
+                    long entry = entryAt(entries, at);
+                    if (valueOf(entry) >= fromRow && valueOf(entry) < endRow && kindOf(entry) != MOVED) {
+                        decisions[valueOf(entry) - fromRow] = decisionOf(side == 1, kindOf(entry));
+                    }
+                }
+            }
+        }
+        return decisions;
     }
 
     private void addMatches(long hash, boolean clicksOnly, List<Match> matches) {

@@ -152,7 +152,11 @@ final class SegmentHistory implements IdHistory {
         return index < rolled.size() ? rolled.get(index).info() : openInfo;
     }
 
-    Locator locator(int index) {
+    LocatorFile locatorFile(int rolledIndex) {
+        return rolled.get(rolledIndex).locatorFile();
+    }
+
+    private Locator locator(int index) {
         return index < rolled.size() ? rolled.get(index).locator() : openMarks;
     }
 

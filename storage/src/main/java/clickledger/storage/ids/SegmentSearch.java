@@ -16,13 +16,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Scans segments: their rows while the index has them, and after that the archive, with the locators' decisions. */
 record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements RowSearch {
     /** The part of one segment that a search still wants. */
-    private record Stretch(int index, SegmentInfo info, long fromPosition, long endPosition, int limit) {}
+    private record Stretch(int index, SegmentInfo info, long fromPosition, long endPosition, int limit) {
+        int rowOf(ArchivedRows.Row row) {
+            return (int) (row.position() - info.firstPosition());
+        }
+    }
 
     /** Makes a result of the row at a position, or null if it isn't wanted. */
     private interface Picker<T> {
@@ -34,6 +39,9 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
 
     /** What opening a segment costs, in rows. */
     private static final int ROWS_A_SEGMENT = 2000;
+
+    /** What looking up one id in a locator costs, in entries scanned. */
+    private static final int ENTRIES_A_LOOKUP = 1000;
 
     @Override
     public Found<StoredAttempt> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit) {
@@ -95,25 +103,35 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
         if (found.rows().isEmpty()) {
             return new Found<>(List.of(), found.nextPosition());
         }
-        long[] hashes = found.rows().stream()
-                .mapToLong(row -> history.hashOf(row.attempt().clickId()))
-                .sorted()
-                .distinct()
-                .toArray();
-        Map<Long, Decision> decisions = new HashMap<>();
-        for (Match match : history.locator(stretch.index()).matches(hashes, false)) {
-            decisions.put(stretch.info().firstPosition() + match.row(), match.decision());
-        }
+        IntFunction<@Nullable Decision> decisions = decisions(stretch, found.rows());
         return new Found<>(
                 found.rows().stream()
                         .map(row -> new StoredAttempt(
                                 row.position(),
                                 row.stampMs(),
                                 row.attempt(),
-                                Objects.requireNonNull(decisions.get(row.position()))))
+                                Objects.requireNonNull(decisions.apply(stretch.rowOf(row)))))
                         .filter(stored -> stored.decision() != Decision.INVALID)
                         .toList(),
                 found.nextPosition());
+    }
+
+    /** By row. A few rows are looked up by their ids; for more, reading the whole locator is cheaper. */
+    private IntFunction<@Nullable Decision> decisions(Stretch stretch, List<ArchivedRows.Row> rows) {
+        LocatorFile locator = history.locatorFile(stretch.index());
+        if (rows.size() > stretch.info().attempts() / ENTRIES_A_LOOKUP) {
+            int first = stretch.rowOf(rows.getFirst());
+            @Nullable Decision[] all = locator.decisions(first, stretch.rowOf(rows.getLast()) + 1);
+            return row -> all[row - first];
+        }
+        long[] hashes = rows.stream()
+                .mapToLong(row -> history.hashOf(row.attempt().clickId()))
+                .sorted()
+                .distinct()
+                .toArray();
+        Map<Integer, Decision> some = new HashMap<>();
+        locator.matches(hashes, false).forEach(match -> some.put(match.row(), match.decision()));
+        return some::get;
     }
 
     private Found<VerdictRow> verdicts(Stretch stretch) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
+import clickledger.core.ids.ClickFilter;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.IdCheckpoint;
@@ -13,6 +14,7 @@ import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.RawSegment;
 import clickledger.core.ids.Repeats;
+import clickledger.core.ids.RowSearch;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.ids.VerdictRow;
@@ -21,6 +23,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +161,24 @@ final class CheckedIndex implements AutoCloseable {
         Map<ClickKey, StoredAttempt> expected = new HashMap<>();
         keys.stream().filter(clicks::containsKey).forEach(key -> expected.put(key, clicks.get(key)));
         assertEquals(expected, index.history().clicks(keys));
+    }
+
+    /** Pages through all valid attempts. */
+    void checkSearch(int limit) {
+        List<StoredAttempt> found = new ArrayList<>();
+        ClickFilter any = new ClickFilter(null, null, null, 0, 2 * nowMs);
+        for (long position = 0; position < log.size(); ) {
+            RowSearch.Found<StoredAttempt> page = index.history().search().attempts(any, position, log.size(), limit);
+            found.addAll(page.rows());
+            position = page.nextPosition();
+        }
+        assertEquals(
+                stories.values().stream()
+                        .flatMap(List::stream)
+                        .filter(stored -> stored.decision() != Decision.INVALID)
+                        .sorted(Comparator.comparingLong(StoredAttempt::position))
+                        .toList(),
+                found);
     }
 
     List<String> names(String suffix) {

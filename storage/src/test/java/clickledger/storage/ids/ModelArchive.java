@@ -104,7 +104,12 @@ final class ModelArchive implements ArchivedRows {
 
         @Override
         public Found<Row> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit) {
-            throw new UnsupportedOperationException();
+            List<Row> rows = attempts.values().stream()
+                    .filter(row -> row.position() >= fromPosition && row.position() < endPosition)
+                    .filter(row -> filter.matchesAd(row.attempt().adId()))
+                    .limit(limit)
+                    .toList();
+            return new Found<>(rows, rows.size() == limit ? rows.getLast().position() + 1 : endPosition);
         }
 
         @Override

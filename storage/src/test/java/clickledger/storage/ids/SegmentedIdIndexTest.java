@@ -244,6 +244,22 @@ class SegmentedIdIndexTest {
         }
     }
 
+    /** Short pages look their rows up in the locator, and long ones read it whole. */
+    @Test
+    void aSearchOfArchivedRowsKnowsTheirDecisions() throws Exception {
+        RandomTraffic traffic = new RandomTraffic(new Random(2));
+        for (int segment = 0; segment < 3; segment++) {
+            checked.append(traffic.batch(300, checked.nowMs));
+            checked.append(traffic.verdict());
+            checked.append(traffic.batch(900, checked.nowMs));
+            checked.advance(1000);
+        }
+        checked.reopen();
+
+        checked.checkSearch(1);
+        checked.checkSearch(700);
+    }
+
     @Test
     void aNewerFormatIsRefused() throws Exception {
         IdCheckpoint checkpoint = checked.checkpoint();
