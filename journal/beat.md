@@ -39,6 +39,10 @@ One gateway alone, before a stub of the shards, takes 0.80 µs an attempt at 1 m
 rest in Netty and our own handling. A Netty server that only answers took 0.33. At 83,000/s one network thread took 0.106 cores and two took
 0.115, so moving connections between threads as the load changes would gain nothing worth its code.
 
+Two changes for the collector's sake followed, since at saturation thousands of requests are under way and all that they hold is copied in
+each pause. A thread now reads one body after another into the same array, which nearly halves what the gateway allocates. A waiting request drops its
+headers, and its rows once they are in a message. One pair of runs of the lone gateway gave 0.92 µs before and 0.82 after.
+
 ## The transport
 
 A gateway's rows were encoded as CBOR, wrapped in a second record, and encoded again, which made four or five copies on each side. Long arrays now

@@ -26,7 +26,8 @@ Jackson stays. The best of the others saves under 0.1 µs, or 3% of the whole, a
 by a wide margin, and the `char[]` reader to gain by not copying strings and numbers.
 
 The product's reader also checks, routes and packs each click. It took 382 to 397 at best, and 352 to 376 side by side once UUIDs were
-packed eight digits at a time. Larger inlining limits for the compiler changed it by under 4%.
+packed eight digits at a time. Larger inlining limits for the compiler changed it by under 4%. A name matcher of our own, which Jackson
+allows, saved about 20 ns and would tie us to how Jackson packs a name's bytes. Neither is used.
 
 ## Binary batches
 

@@ -25,7 +25,7 @@ public class ParserRace {
 
     static long product(byte[] body) {
         Batch<ClickPart> batch = new Batch<>(new ClickReader(), 3, body.length);
-        BatchParser.parse(body, BodyFormat.JSON, batch);
+        BatchParser.parse(clickledger.server.http.Bytes.of(body), BodyFormat.JSON, batch);
         return batch.items();
     }
 

@@ -22,10 +22,19 @@ final class Body {
     private final int maxBytes;
     private final boolean gzipped;
     private final int expectedBytes;
+    private final @Nullable Spare spare;
     private byte[] bytes = EMPTY;
     private int size;
 
-    Body(HttpRequest head, int maxBytes, MemoryBudget.Lease lease) {
+    /** A network thread's array for one body after another, which stays in the processor's cache. */
+    static final class Spare {
+        private static final int MAX_BYTES = 256 << 10;
+
+        private byte[] bytes = EMPTY;
+    }
+
+    Body(HttpRequest head, int maxBytes, MemoryBudget.Lease lease, @Nullable Spare spare) {
+        this.spare = spare;
         this.lease = lease;
         this.maxBytes = maxBytes;
         gzipped = isGzip(head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity"));
@@ -42,6 +51,11 @@ final class Body {
         if (length > maxBytes - size) {
             throw tooLarge();
         }
+        if (bytes.length == 0 && length > 0 && spare != null && spare.bytes.length >= expectedBytes) {
+            lease.charge(spare.bytes.length);
+            bytes = spare.bytes;
+            spare.bytes = EMPTY;
+        }
         if (length > bytes.length - size) {
             bytes = grow(bytes, Math.max(size + length, Math.min(expectedBytes, doubled(size))));
         }
@@ -50,9 +64,10 @@ final class Body {
     }
 
     /** The whole body, or null if it unpacks to more than {@code effortBytes} and may still be within its limit. */
-    byte @Nullable [] unpack(int effortBytes) {
+    @Nullable
+    Bytes unpack(int effortBytes) {
         if (!gzipped) {
-            return size > effortBytes ? null : trimmed(bytes, size);
+            return size > effortBytes ? null : new Bytes(bytes, size);
         }
         int wanted = Math.min(effortBytes, maxBytes) + 1;
         byte[] unpacked = EMPTY;
@@ -69,7 +84,16 @@ final class Body {
         if (length > maxBytes) {
             throw tooLarge();
         }
-        return length > effortBytes ? null : trimmed(unpacked, length);
+        return length > effortBytes ? null : new Bytes(unpacked, length);
+    }
+
+    /** Leaves the array to the next body. Called on the network thread, once nothing reads this one. */
+    void recycle() {
+        if (spare != null && bytes.length > spare.bytes.length && bytes.length <= Spare.MAX_BYTES) {
+            spare.bytes = bytes;
+        }
+        lease.charge(size - bytes.length);
+        bytes = EMPTY;
     }
 
     private byte[] grow(byte[] old, int capacity) {
@@ -84,10 +108,6 @@ final class Body {
 
     private static int doubled(int length) {
         return Math.max(FIRST_BYTES, 2 * length);
-    }
-
-    private static byte[] trimmed(byte[] array, int length) {
-        return length == array.length ? array : Arrays.copyOf(array, length);
     }
 
     private static boolean isGzip(String encoding) {

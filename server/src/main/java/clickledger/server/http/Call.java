@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -14,10 +15,13 @@ public final class Call {
             Pattern.compile("(?<=:\\d\\d(?:\\.\\d{1,9})?) (?=\\d\\d:\\d\\d$)");
 
     private final Exchange exchange;
-    private final byte[] body;
+    private final Exchange.Asked asked;
+    private final Bytes body;
     private final NetworkLoop loop;
 
-    Call(Exchange exchange, byte[] body, NetworkLoop loop) {
+    Call(Exchange exchange, Bytes body, NetworkLoop loop) {
+        asked = Objects.requireNonNull(exchange.asked);
+        exchange.asked = null;
         this.exchange = exchange;
         this.body = body;
         this.loop = loop;
@@ -33,7 +37,7 @@ public final class Call {
     }
 
     public @Nullable String header(CharSequence name) {
-        return exchange.head.headers().get(name);
+        return asked.head().headers().get(name);
     }
 
     /** The connection's network thread. Short work that continues there costs no hand-off. */
@@ -41,13 +45,13 @@ public final class Call {
         return loop;
     }
 
-    /** The body, unpacked. */
-    public byte[] body() {
+    /** The body, unpacked. A batch's array is reused once its handler has returned. */
+    public Bytes body() {
         return body;
     }
 
     public <T> T json(Class<T> type) {
-        return Json.read(body, type);
+        return Json.read(body.copy(), type);
     }
 
     /** A variable of the path, or else a query parameter. */
@@ -58,7 +62,7 @@ public final class Call {
         }
         List<String> values;
         try {
-            values = exchange.uri.parameters().getOrDefault(name, List.of());
+            values = asked.uri().parameters().getOrDefault(name, List.of());
         } catch (IllegalArgumentException e) {
             throw Problem.invalid("the query has a bad percent escape");
         }

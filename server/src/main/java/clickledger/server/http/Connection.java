@@ -40,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Channel channel;
+    private final NetworkLoop loop;
     private final Dispatcher dispatcher;
     private final HttpLimits limits;
     private final ReplyWriter writer;
@@ -63,9 +64,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.dispatcher = dispatcher;
         this.limits = limits;
+        loop = (NetworkLoop) channel.eventLoop();
         writer = new ReplyWriter(channel);
         long periodMs = limits.slowMs() / CHECKS_PER_SLOW_LIMIT;
-        watchdog = channel.eventLoop().scheduleWithFixedDelay(this::check, periodMs, periodMs, TimeUnit.MILLISECONDS);
+        watchdog = loop.scheduleWithFixedDelay(this::check, periodMs, periodMs, TimeUnit.MILLISECONDS);
     }
 
     /** Starts the clock on a request, since the decoder says nothing until a head is whole. */
@@ -79,7 +81,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
             if (message instanceof HttpRequest head && takesRequests) {
-                receiving = dispatcher.open(head);
+                receiving = dispatcher.open(head, loop);
                 waiting.add(receiving);
                 takesRequests = receiving.keepAlive;
                 requestStartMs = Elapsed.nowMs();
@@ -193,7 +195,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void advanceSoon() {
         if (!advanceScheduled) {
             advanceScheduled = true;
-            channel.eventLoop().execute(() -> {
+            loop.execute(() -> {
                 advanceScheduled = false;
                 advance();
             });
@@ -211,9 +213,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         started.add(waiting.remove());
         if (next.stage == Stage.RECEIVED) {
             next.stage = Stage.RUNNING;
-            dispatcher
-                    .run(next, (NetworkLoop) channel.eventLoop())
-                    .thenAcceptAsync(reply -> answered(next, reply), channel.eventLoop());
+            dispatcher.run(next, loop).thenAcceptAsync(reply -> answered(next, reply), loop);
         }
         return true;
     }

@@ -4,6 +4,7 @@ import clickledger.core.replica.Refusal;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -48,12 +49,12 @@ final class Dispatcher {
     }
 
     /** An exchange that is ready for its body, or already answered with a refusal. */
-    Exchange open(HttpRequest head) {
+    Exchange open(HttpRequest head, NetworkLoop loop) {
         boolean write = head.method().equals(HttpMethod.POST);
         Exchange exchange = new Exchange(head, (write ? bodies : answers).new Lease());
         try {
             if (head.decoderResult().isSuccess()) {
-                route(exchange, write ? WRITE_OVERHEAD_BYTES : READ_OVERHEAD_BYTES);
+                route(exchange, loop, write ? WRITE_OVERHEAD_BYTES : READ_OVERHEAD_BYTES);
             }
         } catch (RuntimeException e) {
             exchange.answer(replyTo(exchange, e));
@@ -67,11 +68,14 @@ final class Dispatcher {
         exchange.body = null;
         CompletableFuture<Reply> reply;
         try {
-            byte[] small = body.unpack(INLINE_BODY_BYTES);
-            reply = small != null
-                    ? handle(exchange, small, loop)
-                    : CompletableFuture.supplyAsync(() -> handleLarge(exchange, body, loop), largeBodies)
-                            .thenCompose(Function.identity());
+            Bytes small = body.unpack(INLINE_BODY_BYTES);
+            if (small != null) {
+                reply = handle(exchange, small, loop);
+                body.recycle();
+            } else {
+                reply = CompletableFuture.supplyAsync(() -> handleLarge(exchange, body, loop), largeBodies)
+                        .thenCompose(Function.identity());
+            }
         } catch (RuntimeException e) {
             reply = CompletableFuture.failedFuture(e);
         }
@@ -94,13 +98,14 @@ final class Dispatcher {
         }
     }
 
-    private void route(Exchange exchange, int overheadBytes) {
-        String path = pathOf(exchange);
+    private void route(Exchange exchange, NetworkLoop loop, int overheadBytes) {
+        HttpRequest head = Objects.requireNonNull(exchange.asked).head();
+        String path = pathOf(exchange.asked.uri());
         Router.Match match = router.match(path);
         if (match == null) {
             throw Problem.notFound("there is nothing at this path; /openapi.json lists the routes");
         }
-        HttpMethod method = exchange.head.method();
+        HttpMethod method = head.method();
         Route route = match.routes().get(method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method);
         if (route == null) {
             List<String> methods = match.routes().keySet().stream()
@@ -114,14 +119,18 @@ final class Dispatcher {
         exchange.route = route;
         exchange.variables = match.variables();
         if (!route.isOpen()) {
-            exchange.caller = identify(exchange.head.headers().get(HttpHeaderNames.AUTHORIZATION));
+            exchange.caller = identify(head.headers().get(HttpHeaderNames.AUTHORIZATION));
             authorize(exchange.caller, route, match.variables().get("advertiser"));
             exchange.lease.take(overheadBytes);
         }
         if (route.admission() != null) {
             route.admission().run();
         }
-        exchange.body = new Body(exchange.head, route.isOpen() ? 0 : route.maxBodyBytes(), exchange.lease);
+        exchange.body = new Body(
+                head,
+                route.isOpen() ? 0 : route.maxBodyBytes(),
+                exchange.lease,
+                route.takesBatches() ? loop.spareBody : null);
     }
 
     private Caller identify(@Nullable String authorization) {
@@ -146,7 +155,7 @@ final class Dispatcher {
         }
     }
 
-    private static CompletableFuture<Reply> handle(Exchange exchange, byte[] body, NetworkLoop loop) {
+    private static CompletableFuture<Reply> handle(Exchange exchange, Bytes body, NetworkLoop loop) {
         Call call = new Call(exchange, body, loop);
         return Objects.requireNonNull(exchange.route).handler().handle(call);
     }
@@ -155,9 +164,9 @@ final class Dispatcher {
         return handle(exchange, Objects.requireNonNull(body.unpack(Integer.MAX_VALUE)), loop);
     }
 
-    private static String pathOf(Exchange exchange) {
+    private static String pathOf(QueryStringDecoder uri) {
         try {
-            return exchange.uri.path();
+            return uri.path();
         } catch (IllegalArgumentException e) {
             throw Problem.invalid("the path has a bad percent escape");
         }

@@ -1,7 +1,9 @@
 package clickledger.server.http;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +18,11 @@ final class Exchange {
         ANSWERED
     }
 
-    final HttpRequest head;
-    final QueryStringDecoder uri;
+    /** A request as it came, which is many objects and is not needed for the answer. */
+    record Asked(HttpRequest head, QueryStringDecoder uri) {}
+
+    final boolean headOnly;
+    final HttpVersion version;
     final MemoryBudget.Lease lease;
     final long startNs = System.nanoTime();
 
@@ -27,6 +32,10 @@ final class Exchange {
     long receivedBytes;
     String auditNote = "";
     Map<String, String> variables = Map.of();
+
+    /** Null once the handler has it. */
+    @Nullable
+    Asked asked;
 
     @Nullable
     Route route;
@@ -41,9 +50,11 @@ final class Exchange {
     Reply reply;
 
     Exchange(HttpRequest head, MemoryBudget.Lease lease) {
-        this.head = head;
         this.lease = lease;
-        uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(originForm(head.uri()));
+        asked = new Asked(
+                head, QueryStringDecoder.builder().semicolonIsNormalChar(true).build(originForm(head.uri())));
+        headOnly = head.method().equals(HttpMethod.HEAD);
+        version = head.protocolVersion();
         keepAlive = HttpUtil.isKeepAlive(head);
         owesContinue = HttpUtil.is100ContinueExpected(head);
     }

@@ -11,6 +11,8 @@ import java.util.concurrent.Executor;
 
 /** A network thread. Under load it works in rounds, which {@link PacedIo} times. */
 public final class NetworkLoop extends SingleThreadIoEventLoop {
+    final Body.Spare spareBody = new Body.Spare();
+
     private final Executor endOfRound = this::atEndOfRound;
 
     private NetworkLoop(IoEventLoopGroup group, Executor thread, IoHandlerFactory io) {

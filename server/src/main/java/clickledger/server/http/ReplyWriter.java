@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -45,17 +44,16 @@ final class ReplyWriter {
     /** Completes when the whole answer has left. The caller flushes. */
     ChannelFuture write(Exchange exchange, Reply reply) {
         HttpResponseStatus status = HttpResponseStatus.valueOf(reply.status());
-        boolean headOnly = exchange.head.method().equals(HttpMethod.HEAD);
         Reply.Chunks rest = reply.rest();
         // HTTP/1.0 has no chunks, so there the end of the connection ends the body.
-        boolean chunked = rest != null && exchange.head.protocolVersion().isKeepAliveDefault();
+        boolean chunked = rest != null && exchange.version.isKeepAliveDefault();
         exchange.keepAlive &= rest == null || chunked;
         HttpHeaders headers = headersOf(exchange, reply);
         if (rest == null) {
             headers.setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length);
         }
-        if (rest == null || headOnly) {
-            var content = headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(reply.body());
+        if (rest == null || exchange.headOnly) {
+            var content = exchange.headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(reply.body());
             return send(
                     new DefaultFullHttpResponse(
                             HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE),
@@ -131,7 +129,7 @@ final class ReplyWriter {
         }
         if (!exchange.keepAlive) {
             headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        } else if (!exchange.head.protocolVersion().isKeepAliveDefault()) {
+        } else if (!exchange.version.isKeepAliveDefault()) {
             headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
         }
         reply.headers().forEach(headers::set);

@@ -2,6 +2,7 @@ package clickledger.server.ingest;
 
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
+import clickledger.server.http.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -39,17 +40,19 @@ final class BatchParser {
 
     private final byte[] body;
     private final int start;
+    private final int end;
     private final Batch<?> batch;
 
-    private BatchParser(byte[] body, Batch<?> batch) {
-        this.body = body;
+    private BatchParser(Bytes bytes, Batch<?> batch) {
+        body = bytes.array();
+        end = bytes.length();
         this.batch = batch;
         int bom = UTF8_BOM.length;
-        start = body.length >= bom && Arrays.equals(body, 0, bom, UTF8_BOM, 0, bom) ? bom : 0;
+        start = end >= bom && Arrays.equals(body, 0, bom, UTF8_BOM, 0, bom) ? bom : 0;
     }
 
     /** Throws a {@link Problem} if the body has too many items, or if they can't be told apart. */
-    static void parse(byte[] body, BodyFormat format, Batch<?> batch) {
+    static void parse(Bytes body, BodyFormat format, Batch<?> batch) {
         requireUtf8(body);
         BatchParser parser = new BatchParser(body, batch);
         switch (format) {
@@ -59,7 +62,7 @@ final class BatchParser {
     }
 
     private void parseJson() {
-        JsonParser json = open(start, body.length);
+        JsonParser json = open(start, end);
         try (json) {
             JsonToken first = json.nextToken();
             if (first == JsonToken.START_ARRAY) {
@@ -78,7 +81,7 @@ final class BatchParser {
             }
         } catch (JacksonException e) {
             batch.clear();
-            if (!ItemBorders.ofArray(body, start, this::parseItem)) {
+            if (!ItemBorders.ofArray(Arrays.copyOf(body, end), start, this::parseItem)) {
                 throw Problem.invalid(
                         "the body is " + describe(e, json) + " (line " + ((ParserBase) json).getTokenLineNr() + ")");
             }
@@ -88,13 +91,13 @@ final class BatchParser {
     private void parseLines() {
         if (!parseSoundLines()) {
             batch.clear();
-            ItemBorders.ofLines(body, start, this::parseItem);
+            ItemBorders.ofLines(Arrays.copyOf(body, end), start, this::parseItem);
         }
     }
 
     /** Whether each line was blank or held exactly one JSON value. */
     private boolean parseSoundLines() {
-        try (ParserBase json = (ParserBase) open(start, body.length)) {
+        try (ParserBase json = (ParserBase) open(start, end)) {
             int lastLine = 0;
             while (json.nextToken() != null) {
                 int line = json.getTokenLineNr();
@@ -155,8 +158,8 @@ final class BatchParser {
     }
 
     /** Names the two mistakes that would otherwise show as a strange character. */
-    private static void requireUtf8(byte[] body) {
-        int first = body.length < 2 ? -1 : (body[0] & 0xFF) << 8 | (body[1] & 0xFF);
+    private static void requireUtf8(Bytes body) {
+        int first = body.length() < 2 ? -1 : (body.array()[0] & 0xFF) << 8 | (body.array()[1] & 0xFF);
         if (first == 0xFFFE || first == 0xFEFF) {
             throw Problem.invalid("the body is UTF-16; send UTF-8, or add charset=utf-16 to Content-Type");
         }

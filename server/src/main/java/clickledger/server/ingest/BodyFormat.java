@@ -3,6 +3,7 @@ package clickledger.server.ingest;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import io.netty.handler.codec.http.HttpUtil;
+import clickledger.server.http.Bytes;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
@@ -28,10 +29,10 @@ enum BodyFormat {
     }
 
     /** The body in UTF-8, which it already is unless the content type names another charset. */
-    static byte[] toUtf8(byte[] body, @Nullable String contentType) {
+    static Bytes toUtf8(Bytes body, @Nullable String contentType) {
         Charset charset = HttpUtil.getCharset(contentType, StandardCharsets.UTF_8);
         return charset.equals(StandardCharsets.UTF_8) || charset.equals(StandardCharsets.US_ASCII)
                 ? body
-                : new String(body, charset).getBytes(StandardCharsets.UTF_8);
+                : Bytes.of(new String(body.array(), 0, body.length(), charset).getBytes(StandardCharsets.UTF_8));
     }
 }

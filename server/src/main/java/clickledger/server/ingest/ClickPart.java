@@ -12,7 +12,10 @@ import java.util.List;
 final class ClickPart extends Part {
     private static final int USUAL_ROW_BYTES = 32;
 
-    private final ByteWriter rows;
+    /** The part's own buffer until it is joined, and then the message's, so that rows under way are held only once. */
+    private ByteWriter rows;
+
+    private int start;
 
     ClickPart(int expectedBytes) {
         super(expectedBytes / USUAL_ROW_BYTES);
@@ -28,7 +31,7 @@ final class ClickPart extends Part {
         }
         ByteWriter joined = new ByteWriter(bytes);
         for (ClickPart part : parts) {
-            joined.write(part.rows.array(), 0, part.bytes());
+            part.moveTo(joined);
         }
         return new StoreAttempts(joined.array(), count);
     }
@@ -39,6 +42,12 @@ final class ClickPart extends Part {
         return rows;
     }
 
+    private void moveTo(ByteWriter joined) {
+        start = joined.size();
+        joined.write(rows.array(), 0, rows.size());
+        rows = joined;
+    }
+
     @Override
     int bytes() {
         return rows.size();
@@ -46,7 +55,7 @@ final class ClickPart extends Part {
 
     @Override
     void explain(Stored stored, int first, List<ItemResult> results) {
-        AttemptRows row = new AttemptRows(rows.array(), 0, rows.size());
+        AttemptRows row = new AttemptRows(rows.array(), start, rows.size());
         int rowsRead = 0;
         for (int item = 0; item < items(); item++) {
             ItemStatus status = stored.status(first + item);

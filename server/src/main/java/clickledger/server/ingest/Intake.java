@@ -7,9 +7,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.server.http.Call;
 import clickledger.server.http.Problem;
-import clickledger.server.ingest.WriteAnswer.ItemResult;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,17 +59,14 @@ final class Intake<P extends Part> {
     CompletableFuture<WriteAnswer> take(Call call, ItemReader<P> reader) {
         String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
         BodyFormat format = BodyFormat.of(contentType);
-        Batch<P> batch = new Batch<>(reader, queues.size(), call.body().length);
+        Batch<P> batch = new Batch<>(reader, queues.size(), call.body().length());
         BatchParser.parse(BodyFormat.toUtf8(call.body(), contentType), format, batch);
 
-        CompletableFuture<List<ItemResult>> results =
-                CompletableFuture.completedFuture(new ArrayList<>(batch.invalid()));
-        for (Batch.Routed<P> routed : batch.parts()) {
-            results = results.thenCombine(routed.part().outcome(), Intake::append);
-        }
+        Results results = new Results(batch.parts().size(), batch.invalid());
+        batch.parts().forEach(routed -> routed.part().reportTo(results));
         coalescer.add(batch.parts(), call.loop().endOfRound());
         int items = batch.items();
-        return results.thenApplyAsync(all -> WriteAnswer.of(items, all, countsPending), call.loop());
+        return results.all().thenApplyAsync(all -> WriteAnswer.of(items, all, countsPending), call.loop());
     }
 
     int unansweredItems() {
@@ -86,10 +81,5 @@ final class Intake<P extends Part> {
         refusedRequests.increment();
         refusedNs = System.nanoTime();
         return refusal;
-    }
-
-    private static List<ItemResult> append(List<ItemResult> all, List<ItemResult> more) {
-        all.addAll(more);
-        return all;
     }
 }

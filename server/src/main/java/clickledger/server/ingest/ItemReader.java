@@ -15,22 +15,26 @@ import tools.jackson.core.util.Named;
  * because what follows an item on its line can still spoil it. A field that is null counts as absent.
  */
 abstract class ItemReader<P extends Part> {
-    private final Fields fields;
+    private final int required;
+    private final String[] names;
+    private final PropertyNameMatcher matcher;
     private final FieldReader values = new FieldReader();
     private int present;
 
     /** The names of an item's fields. The first {@code required} of them must be present. */
-    record Fields(List<String> names, int required, PropertyNameMatcher matcher) {
+    record Fields(int required, PropertyNameMatcher matcher) {
         static Fields of(List<String> required, List<String> optional) {
             List<String> names =
                     Stream.concat(required.stream(), optional.stream()).toList();
             List<Named> named = names.stream().map(Named::fromString).toList();
-            return new Fields(names, required.size(), BatchParser.JSON.constructNameMatcher(named, true));
+            return new Fields(required.size(), BatchParser.JSON.constructNameMatcher(named, true));
         }
     }
 
     ItemReader(Fields fields) {
-        this.fields = fields;
+        required = fields.required();
+        matcher = fields.matcher();
+        names = matcher.nameLookup();
     }
 
     /** Takes the parser's present value for the field with that number, or throws a {@link Problem}. */
@@ -54,12 +58,12 @@ abstract class ItemReader<P extends Part> {
         present = 0;
         int seen = 0;
         String fault = null;
-        for (int field = json.nextNameMatchAndToken(fields.matcher());
+        for (int field = json.nextNameMatchAndToken(matcher);
                 field != PropertyNameMatcher.MATCH_END_OBJECT;
-                field = json.nextNameMatchAndToken(fields.matcher())) {
+                field = json.nextNameMatchAndToken(matcher)) {
             JsonToken token = json.currentToken();
             if (field >= 0 && fault == null) {
-                String name = fields.names().get(field);
+                String name = names[field];
                 if ((seen & 1 << field) != 0) {
                     fault = name + " is given more than once";
                 } else if (token != JsonToken.VALUE_NULL) {
@@ -72,8 +76,8 @@ abstract class ItemReader<P extends Part> {
             }
         }
         int firstAbsent = Integer.numberOfTrailingZeros(~present);
-        return fault == null && firstAbsent < fields.required()
-                ? Values.missing(fields.names().get(firstAbsent)).detail()
+        return fault == null && firstAbsent < required
+                ? Values.missing(names[firstAbsent]).detail()
                 : fault;
     }
 

@@ -6,17 +6,19 @@ import clickledger.server.ingest.WriteAnswer.ItemResult;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The items of one HTTP request that go to one click shard. They are stored together, in order, or not at all. */
 abstract class Part {
     private final IntArrayList indexes;
-    private final CompletableFuture<List<ItemResult>> outcome = new CompletableFuture<>();
+    private @Nullable Results outcome;
 
     Part(int expectedItems) {
         indexes = new IntArrayList(expectedItems);
     }
 
+    /** Its size, until it is sent. */
     abstract int bytes();
 
     /** Adds a result for each item that was not simply accepted. The part's statuses start at {@code first}. */
@@ -26,21 +28,22 @@ abstract class Part {
         return indexes.size();
     }
 
-    /** The results of the items that were not accepted. It never fails. */
-    final CompletableFuture<List<ItemResult>> outcome() {
-        return outcome;
+    /** Called before the part is sent. */
+    final void reportTo(Results results) {
+        outcome = results;
     }
 
     final void stored(Stored stored, int first) {
         List<ItemResult> results = new ArrayList<>();
         explain(stored, first, results);
-        outcome.complete(results);
+        Objects.requireNonNull(outcome).report(results);
     }
 
     final void refused(Refusal refusal) {
-        outcome.complete(indexes.intStream()
-                .mapToObj(index -> ItemResult.retry(index, refusal))
-                .toList());
+        Objects.requireNonNull(outcome)
+                .report(indexes.intStream()
+                        .mapToObj(index -> ItemResult.retry(index, refusal))
+                        .toList());
     }
 
     final void addIndex(int index) {

@@ -8,6 +8,7 @@ import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.ShardId;
 import clickledger.server.api.FakeCluster;
+import clickledger.server.http.Bytes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -32,7 +33,8 @@ class CoalescerTest {
 
         void read(String id) {
             Batch<ClickPart> batch = new Batch<>(new ClickReader(), 1, 0);
-            BatchParser.parse(click(id).getBytes(UTF_8), BodyFormat.JSON, batch);
+            BatchParser.parse(Bytes.of(click(id).getBytes(UTF_8)), BodyFormat.JSON, batch);
+            batch.parts().getFirst().part().reportTo(new Results(1, List.of()));
             coalescer.add(batch.parts(), this);
         }
 

@@ -185,6 +185,20 @@ class GatewayTest {
     }
 
     @Test
+    void aLateClickIsExplainedByItsOwnTimeWhenRequestsShareAMessage() {
+        List<CompletableFuture<Answer>> answers = IntStream.range(25, 125)
+                .mapToObj(hours ->
+                        "[" + click("new" + hours) + "," + click("old" + hours, NOW_MS - hours * 3_600_000L) + "]")
+                .map(body -> client.send("POST", "/v1/clicks", body.getBytes(UTF_8)))
+                .toList();
+
+        for (int i = 0; i < answers.size(); i++) {
+            assertThat(answers.get(i).join().json().at("/results/0/detail").asString())
+                    .startsWith("event_time is " + (25 + i) + " h old");
+        }
+    }
+
+    @Test
     void aShardThatStopsAnsweringHoldsABoundedNumberOfClicksAndLetsTheOthersWork() {
         CompletableFuture<Void> recovered = new CompletableFuture<>();
         cluster.on(

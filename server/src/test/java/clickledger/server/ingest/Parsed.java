@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.server.api.TestClient;
+import clickledger.server.http.Bytes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +19,11 @@ record Parsed(Map<Integer, Attempt> attempts, Map<Integer, String> faults, int i
 
     static Parsed of(byte[] body, BodyFormat format) {
         Batch<ClickPart> batch = new Batch<>(new ClickReader(), 3, body.length);
-        BatchParser.parse(body, format, batch);
+        // A body's array may be longer than it, and hold the rest of an earlier one.
+        byte[] stale = ("]\n" + TestClient.click("stale")).getBytes(UTF_8);
+        byte[] array = Arrays.copyOf(body, body.length + stale.length);
+        System.arraycopy(stale, 0, array, body.length, stale.length);
+        BatchParser.parse(new Bytes(array, body.length), format, batch);
         Parsed parsed = new Parsed(new TreeMap<>(), new TreeMap<>(), batch.items());
         for (Batch.Routed<ClickPart> routed : batch.parts()) {
             AttemptRows rows =

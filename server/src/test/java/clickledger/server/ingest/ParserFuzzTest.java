@@ -8,6 +8,7 @@ import clickledger.core.model.Attempt;
 import clickledger.server.http.Mutator;
 import clickledger.server.http.Problem;
 import java.io.ByteArrayOutputStream;
+import clickledger.server.http.Bytes;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
@@ -76,7 +77,9 @@ class ParserFuzzTest {
             Batch<VerdictPart> batch = new Batch<>(new VerdictReader("test"), 3, 0);
             try {
                 BatchParser.parse(
-                        Mutator.damage(sound, random), seed % 2 == 0 ? BodyFormat.JSON : BodyFormat.NDJSON, batch);
+                        Bytes.of(Mutator.damage(sound, random)),
+                        seed % 2 == 0 ? BodyFormat.JSON : BodyFormat.NDJSON,
+                        batch);
                 int kept = batch.parts().stream()
                         .mapToInt(routed -> routed.part().items())
                         .sum();
