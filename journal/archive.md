@@ -3,6 +3,8 @@
 **Problem.** Every attempt must end in files that stock tools read, on a majority of disks, and the whole budget is 3 µs of
 CPU an attempt over three replicas. In the first trials parquet-java's record writer alone took 860 to 1,320 ns a row.
 
+Since then the files have become the rows' only copy, and the leader writes them: see [one-copy.md](one-copy.md).
+
 ## Who writes
 
 | option | CPU a row, three replicas | built |

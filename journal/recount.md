@@ -55,6 +55,26 @@ only nominates: the judging compares the ids themselves. The losing statement wa
 yesterday's voids must be shown matched or unmatched. Only carrying state over would remove that. A one-tenth day on three shards is the first
 row, so it has room for the 60 s even with no head start.
 
+## A second look
+
+With archive format 2, at a load of 35 to 60, four threads, and files of 250,000 or 500,000 rows:
+
+| ns of CPU for each row of the day | a first day of 24 million | a fourth day of 12 million |
+|---|---|---|
+| Proving positions | 25 | 40 |
+| Finding suspects | 190 | 350 |
+| Gathering their rows | 200 | 650 |
+| Judging | 155 | 255 |
+| Totals | 120 | 130 |
+| SHA-256 and the rest | 110 | 300 |
+| **All** | **800** | **1,720** |
+
+An integer column now decodes in about 6 ns and an id in 70, and a steady day decodes the ids of 5.8 days. So a first day is within the
+target and a steady one is not.
+
+DuckDB can now call Java on a chunk of values. With the Bloom filter as such a function, the day before could be read once rather than twice.
+But the call added 20 ns a row, and gathering through it took 153 ns against 140 for the join. At best it would save a twelfth, so it was not built.
+
 ## Wrong guesses
 
 - I took proving the positions gapless to be free. With `bitstring_agg` it cost 290 ns a row, and comparing with a generated range in SQL 200 ns.

@@ -49,7 +49,7 @@ final class ArchiveBenchmark {
     }
 
     /** Random UUIDs, 3 million ads with Zipf skew, a viral ad with 40% of the clicks, and 5% up to 6 h late. */
-    private static SampleSegment traffic(SplittableRandom random) {
+    static SampleSegment traffic(SplittableRandom random) {
         SampleSegment rows = new SampleSegment();
         for (int i = 0; i < ROWS; i++) {
             long stampMs = 1_799_150_400_000L + i / 800 * 10L;
