@@ -14,11 +14,14 @@ import clickledger.core.replica.ShardId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /**
  * Takes one backup of a running cluster. It first copies the files of the checkpoints that exist, which may take hours.
@@ -29,13 +32,14 @@ final class Backup {
     record Result(String snapshot, String completeThrough, long copiedFiles, long copiedBytes) {}
 
     private static final int MAX_ROUNDS = 8;
+    private static final int SHARDS_AT_ONCE = 4;
     private static final int HOLD_SECONDS = 120;
 
     private final ClickLedgerClient client;
     private final BackupFolder folder;
     private final Consumer<String> progress;
-    private long copiedFiles;
-    private long copiedBytes;
+    private final LongAdder copiedFiles = new LongAdder();
+    private final LongAdder copiedBytes = new LongAdder();
 
     Backup(ClickLedgerClient client, BackupFolder folder, Consumer<String> progress) {
         this.client = client;
@@ -51,15 +55,20 @@ final class Backup {
                     && !folder.read(folder.newest()).spec().clusterId().equals(spec.clusterId())) {
                 throw new ConfigException(folder.directory() + " holds the backups of another cluster");
             }
-            for (ShardId shard : spec.allShards()) {
-                new ShardSource(client, shard).checkpoint(0).ifPresent(existing -> copyFiles(shard, existing, recheck));
+            forEach(spec.allShards(), shard -> {
+                Optional<Checkpoint> existing = new ShardSource(client, shard).checkpoint(0);
+                existing.ifPresent(checkpoint -> copyFiles(shard, checkpoint, recheck));
                 progress.accept("copied " + shard + " as of its last checkpoint");
-            }
+                return existing;
+            });
             Snapshot snapshot = fittingSnapshot(spec);
             String name = folder.add(snapshot);
             folder.prune(keep);
             return new Result(
-                    name, Instant.ofEpochMilli(snapshot.completeThroughMs()).toString(), copiedFiles, copiedBytes);
+                    name,
+                    Instant.ofEpochMilli(snapshot.completeThroughMs()).toString(),
+                    copiedFiles.sum(),
+                    copiedBytes.sum());
         }
     }
 
@@ -73,7 +82,7 @@ final class Backup {
 
     private Snapshot fittingSnapshot(ClusterSpec spec) throws IOException {
         for (int round = 1; ; round++) {
-            Map<ShardId, Checkpoint> taken = new HashMap<>();
+            Map<ShardId, Checkpoint> taken = new ConcurrentHashMap<>();
             Optional<String> problem = takeAll(spec, ShardId.Kind.CONTROL, taken);
             try {
                 problem = problem.isPresent() ? problem : takeAll(spec, ShardId.Kind.LEDGER, taken);
@@ -97,22 +106,28 @@ final class Backup {
     }
 
     /** Takes and copies new checkpoints of all shards of a kind, and says what went wrong. */
-    private Optional<String> takeAll(ClusterSpec spec, ShardId.Kind kind, Map<ShardId, Checkpoint> taken)
-            throws IOException {
-        for (ShardId shard : spec.shards(kind)) {
-            if (kind != ShardId.Kind.CONTROL) {
-                hold(HOLD_SECONDS);
-            }
-            ShardSource source = new ShardSource(client, shard);
-            Checkpoint checkpoint = source.awaitCheckpoint(source.requestCheckpoint());
-            taken.put(shard, checkpoint);
-            List<FileRef> lacking = copyFiles(shard, checkpoint, false);
-            if (!lacking.isEmpty()) {
-                return Optional.of("no replica of " + shard + " gives "
-                        + lacking.getFirst().name());
-            }
+    private Optional<String> takeAll(ClusterSpec spec, ShardId.Kind kind, Map<ShardId, Checkpoint> taken) {
+        return forEach(spec.shards(kind), shard -> takeOne(shard, taken)).stream()
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    private Optional<String> takeOne(ShardId shard, Map<ShardId, Checkpoint> taken) {
+        if (shard.kind() != ShardId.Kind.CONTROL) {
+            hold(HOLD_SECONDS);
         }
-        return Optional.empty();
+        ShardSource source = new ShardSource(client, shard);
+        Checkpoint checkpoint = source.awaitCheckpoint(source.requestCheckpoint());
+        taken.put(shard, checkpoint);
+        return copyFiles(shard, checkpoint, false).stream()
+                .findFirst()
+                .map(lacking -> "no replica of " + shard + " gives " + lacking.name());
+    }
+
+    private static <R> List<R> forEach(List<ShardId> shards, Function<ShardId, R> work) {
+        return shards.stream()
+                .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, work))
+                .toList();
     }
 
     private void hold(int seconds) {
@@ -138,8 +153,8 @@ final class Backup {
     private boolean tryCopy(ShardSource source, int node, FileRef file, BackedUpFiles files) {
         try {
             files.add(file, out -> source.download(node, file, out));
-            copiedFiles++;
-            copiedBytes += file.sizeBytes();
+            copiedFiles.increment();
+            copiedBytes.add(file.sizeBytes());
             return true;
         } catch (IOException | DamagedFileException _) {
             return false;

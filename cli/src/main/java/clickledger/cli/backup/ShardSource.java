@@ -46,12 +46,12 @@ record ShardSource(ClickLedgerClient client, ShardId shard) {
                 .asLong();
     }
 
-    Checkpoint awaitCheckpoint(long minIndex) throws IOException {
+    Checkpoint awaitCheckpoint(long minIndex) {
         List<Checkpoint> found = new ArrayList<>();
         if (!Polling.until(
                 CHECKPOINT_LIMIT,
                 () -> found.addAll(checkpoint(minIndex).stream().toList()))) {
-            throw new IOException("no replica of " + shard + " has saved its checkpoint");
+            throw new IllegalStateException("no replica of " + shard + " has saved its checkpoint");
         }
         return found.getFirst();
     }

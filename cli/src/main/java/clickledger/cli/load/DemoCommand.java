@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -85,11 +84,8 @@ public final class DemoCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** On a small machine, three optimizing compilers cost more in these few minutes than they save. */
     private static Launch launch() {
-        return Runtime.getRuntime().availableProcessors() > FEW_CORES
-                ? Launch.PLAIN
-                : Launch.PLAIN.with(List.of("-XX:TieredStopAtLevel=1"));
+        return Runtime.getRuntime().availableProcessors() > FEW_CORES ? Launch.PLAIN : Launch.BRIEF;
     }
 
     private void print(Result result) {

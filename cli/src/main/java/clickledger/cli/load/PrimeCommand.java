@@ -64,7 +64,7 @@ public final class PrimeCommand implements Callable<Integer> {
         // A JVM cannot record while it runs from a cache.
         cache.delete();
         LocalCluster.Shape shape = new LocalCluster.Shape(NODES, null, SETTINGS, true);
-        try (ScratchCluster scratch = new ScratchCluster(place, false, shape, Launch.PLAIN)) {
+        try (ScratchCluster scratch = new ScratchCluster(place, false, shape, Launch.BRIEF)) {
             LocalNode recorded = scratch.cluster().node(1);
             Path recording = recorded.directory().resolve("recording");
             output.progress("starting %d scratch nodes on this machine's loopback address", NODES);

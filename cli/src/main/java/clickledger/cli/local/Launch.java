@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 public record Launch(List<String> prefix, List<String> jvmOptions, String mainClass) {
     public static final Launch PLAIN = new Launch(List.of(), List.of(), Main.class.getName());
 
+    /** For a short life on few cores, where the optimizing compiler costs more than it saves. */
+    public static final Launch BRIEF = PLAIN.with(List.of("-XX:TieredStopAtLevel=1"));
+
     public Launch with(List<String> moreJvmOptions) {
         return new Launch(
                 prefix,

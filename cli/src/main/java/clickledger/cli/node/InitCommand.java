@@ -67,11 +67,16 @@ public final class InitCommand implements Callable<Integer> {
             NodeAddress address = nodes.get(member.id() - 1);
             Path configDir = out.resolve("node-" + member.id());
             admin.writeNode(member.id(), address, configDir, founding.nodeSettings());
-            report.printf("%s: move it to %s, and run: clickledger node --config DIR%n", configDir, address.host());
+            report.printf("%s: move it to %s, and run: %s%n", configDir, address.host(), firstStart());
         }
         report.printf("%s: the admin token and the certificate authority. Keep it off the nodes.%n", admin.directory());
         report.flush();
         return 0;
+    }
+
+    private String firstStart() {
+        String start = "clickledger node --config DIR";
+        return backup == null ? start : "clickledger restore --from BACKUP --config DIR && " + start;
     }
 
     private Founding found(List<Member> members) throws IOException {
