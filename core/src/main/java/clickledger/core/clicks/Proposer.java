@@ -183,7 +183,7 @@ final class Proposer {
         }
         Findings findings =
                 machine.lookUp(new AttemptRows(attempts.array(), 0, attempts.size()), verdicts, filed, stampMs);
-        long[] delivered = tick ? outbox.acknowledged() : new long[0];
+        long[] delivered = tick || outbox.holdsMuchThatIsDelivered() ? outbox.acknowledged() : new long[0];
         return LogEntry.of(new Writes(stampMs, tick, verdicts, delivered, findings), attempts);
     }
 

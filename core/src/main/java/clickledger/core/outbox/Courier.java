@@ -46,6 +46,10 @@ final class Courier {
         return Math.max(acknowledged, lane.delivered());
     }
 
+    boolean hasDeliveredMuch() {
+        return acknowledged > lane.delivered() && lane.bytes() >= EARLY_BYTES;
+    }
+
     /** Delivers up to this batch without waiting for a round. */
     void hurry(long batch) {
         awaitedBatch = batch;

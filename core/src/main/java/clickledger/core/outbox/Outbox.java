@@ -74,6 +74,11 @@ public final class Outbox {
                 : couriers.stream().mapToLong(Courier::acknowledged).toArray();
     }
 
+    /** Whether to log {@link #acknowledged} before the next tick, since a checkpoint would write what the log doesn't say. */
+    public boolean holdsMuchThatIsDelivered() {
+        return couriers.stream().anyMatch(Courier::hasDeliveredMuch);
+    }
+
     public CompletableFuture<Done> hold(HoldBatches hold) {
         return context.readBarrier().thenApply(done -> {
             heldUntilMs = context.loop().elapsedMs() + hold.forMs();

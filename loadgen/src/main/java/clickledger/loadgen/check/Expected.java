@@ -72,7 +72,7 @@ public final class Expected {
 
     /** A whole minute before every event time. */
     long fromMs() {
-        return minuteOf(traffic.startMs() - DAY_MS / 2);
+        return minuteOf(traffic.startMs() - DAY_MS);
     }
 
     /** A whole minute after every event time and manual stamp. */

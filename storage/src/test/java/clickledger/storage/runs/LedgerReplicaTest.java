@@ -121,6 +121,14 @@ class LedgerReplicaTest {
     }
 
     @Test
+    void theFirstOrdinaryRoundEndsAStorm() {
+        shard = shard(1, false, LedgerLimits.DEFAULT);
+        assertThat(longestIntervalMs(1, 40, 15_000, DeltaRows.LATE)).isGreaterThan(15_000);
+        longestIntervalMs(41, 60, 15_000, DeltaRows.ON_TIME);
+        assertThat(longestIntervalMs(61, 100, 15_000, DeltaRows.ON_TIME)).isLessThan(10_000);
+    }
+
+    @Test
     void aCutIsPublishedAtOnce() {
         shard = shard(1, false, LedgerLimits.DEFAULT);
         send(cutMs(DAY) - 1, CLICK);
@@ -306,8 +314,12 @@ class LedgerReplicaTest {
     private long longestIntervalMs(int rowsPerTick, int kind) {
         shard = shard(1, false, LedgerLimits.DEFAULT);
         batches = 0;
+        return longestIntervalMs(1, 130, rowsPerTick, kind);
+    }
+
+    private long longestIntervalMs(int firstTick, int lastTick, int rowsPerTick, int kind) {
         long longestMs = 0;
-        for (int tick = 1; tick <= 130; tick++) {
+        for (int tick = firstTick; tick <= lastTick; tick++) {
             int firstAd = tick * rowsPerTick;
             long nowMs = NOON_MS + tick * 500L;
             send(

@@ -31,12 +31,23 @@ public final class PendingSums {
     private int[] slots = new int[MIN_SLOTS];
 
     private int size;
+    private long deltas;
+    private long revisions;
     private final long[] block = new long[BLOCK_ROWS * FIELDS];
     private final long[] hashes = new long[BLOCK_ROWS];
 
     /** Keeps the compiler from dropping the loads of {@link #fetch}. */
     @SuppressWarnings("unused")
     private long fetched;
+
+    /**
+     * What has been added since the last publish.
+     *
+     * @param revisions the deltas of another kind than on time
+     */
+    public record Load(int sums, long deltas, long revisions) {
+        public static final Load NONE = new Load(0, 0, 0);
+    }
 
     public void add(byte[] packed) {
         DeltaRows rows = new DeltaRows(packed);
@@ -51,7 +62,11 @@ public final class PendingSums {
         }
     }
 
-    public int size() {
+    public Load load() {
+        return new Load(size, deltas, revisions);
+    }
+
+    int size() {
         return size;
     }
 
@@ -63,6 +78,8 @@ public final class PendingSums {
     public void clear() {
         boolean oversized = slots.length > MIN_SLOTS && size < slots.length / 16;
         size = 0;
+        deltas = 0;
+        revisions = 0;
         if (oversized) {
             resize(slots.length / 2);
         } else {
@@ -96,7 +113,9 @@ public final class PendingSums {
             block[at + COUNT] = rows.count();
             block[at + COST] = rows.costMicros();
             hashes[count] = hash(block, at);
+            revisions += rows.kind() == DeltaRows.ON_TIME ? 0 : 1;
         }
+        deltas += count;
         return count;
     }
 

@@ -21,15 +21,13 @@ public final class Publisher {
     private final RunStore.Packer packer;
     private final Int2ObjectSortedMap<Chain.Extension> extensions = new Int2ObjectAVLTreeMap<>();
     private Chain.@Nullable Extension latest;
-    private long revisingEntries;
 
     /**
      * A finished publish.
      *
      * @param chains the chain of each open period that has entries, by period
-     * @param revisingEntries how many of its entries have another reason than {@code on_time}
      */
-    public record Result(Run run, Map<Integer, Chain> chains, long revisingEntries) {}
+    public record Result(Run run, Map<Integer, Chain> chains) {}
 
     private Publisher(Draft draft, Map<Integer, Chain> chains, RunStore store) {
         this.draft = draft;
@@ -67,7 +65,6 @@ public final class Publisher {
                 latest != null && latest.period() == entry.period ? latest : extensionOf(entry.period);
         latest = extension;
         extension.add(entry);
-        revisingEntries += entry.reason == Reason.ON_TIME.code() ? 0 : 1;
     }
 
     private Chain.Extension extensionOf(int period) {
@@ -92,6 +89,6 @@ public final class Publisher {
                 links,
                 draft.round(),
                 draft.adjustments());
-        return new Result(packer.finish(publish), chains, revisingEntries);
+        return new Result(packer.finish(publish), chains);
     }
 }

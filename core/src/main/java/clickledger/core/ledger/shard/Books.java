@@ -4,6 +4,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.publish.Draft;
+import clickledger.core.ledger.publish.PendingSums;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ReplicaContext;
@@ -26,23 +27,21 @@ final class Books {
     private final Borrower borrower;
     private final Press press;
     private final Merges merges;
-    private final PublishPace pace;
     private final Shelf shelf;
     private final Statements statements;
     private final Steps publishing;
     private final Steps saving;
     private Map<Integer, Chain> chains = new TreeMap<>();
 
-    private int pendingSums;
+    private PendingSums.Load load = PendingSums.Load.NONE;
     private long lastCheckpointMs;
 
-    Books(ReplicaContext context, RunStore store, LedgerLimits limits, PublishPace pace, LedgerCheckpoint state) {
+    Books(ReplicaContext context, RunStore store, LedgerLimits limits, LedgerCheckpoint state) {
         this.context = context;
         borrower = new Borrower(context);
         press = new Press(
                 context.loop(), store, limits, borrower, state.positions().publishes());
         merges = new Merges(context, store, limits, borrower);
-        this.pace = pace;
         publishing = new Steps(context.loop());
         saving = new Steps(context.loop());
         deleteOrphans(context, state);
@@ -68,23 +67,22 @@ final class Books {
     /** Sums deltas ahead of their publish, which spreads the work and frees their bytes. */
     void sum(List<byte[]> deltas) {
         long draftBefore = press.lastDraft();
-        publishing.add(() ->
-                press.sum(deltas).thenAccept(size -> pendingSums = press.lastDraft() == draftBefore ? size : 0));
+        publishing.add(() -> press.sum(deltas)
+                .thenAccept(summed -> load = press.lastDraft() == draftBefore ? summed : PendingSums.Load.NONE));
     }
 
-    /** How many keys the next publish has so far. It may trail. */
-    int pendingSums() {
-        return pendingSums;
+    /** What has been summed for the next publish. It may trail. */
+    PendingSums.Load load() {
+        return load;
     }
 
     void publish(Draft draft) {
-        pendingSums = 0;
+        load = PendingSums.Load.NONE;
         press.expect(
                 draft,
                 publishing.add(() -> press.print(draft, chains).thenApply(result -> {
                     chains = new TreeMap<>(result.chains());
                     shelf.add(result.run(), draft.watermarkMs());
-                    pace.observe(result.run().summary().entries(), result.revisingEntries());
                     return result;
                 })));
         if (isCongested()) {

@@ -172,7 +172,7 @@ final class Intake {
         }
         taken.forEach(delivery -> count(delivery, -1));
         PublishPace.Prospect prospect =
-                new PublishPace.Prospect(positions.pendingBytes() + rowBytes, books.pendingSums(), reached);
+                new PublishPace.Prospect(positions.pendingBytes() + rowBytes, books.load(), reached);
         submit(new Gather(batches, pace.decide(context.loop().elapsedMs(), positions.watermarkMs(), prospect)), taken);
     }
 

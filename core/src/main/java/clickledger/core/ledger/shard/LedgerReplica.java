@@ -46,7 +46,7 @@ public final class LedgerReplica implements Replica {
         checkpointed = state.positions();
         positions = new Positions(context.spec(), checkpointed);
         pace = new PublishPace(context.spec(), limits, context.loop().elapsedMs());
-        books = new Books(context, store, limits, pace, state);
+        books = new Books(context, store, limits, state);
         reads = new ReadDesk(context, positions, books);
         sealing = new SealDesk(context, positions, books);
     }

@@ -21,7 +21,7 @@ final class Loans {
     }
 
     /** A {@link clickledger.core.ledger.publish.Publisher.Result}, with its run as bytes. */
-    record LentPublish(byte[] run, RunSummary summary, List<Chain> chains, long revisingEntries) {}
+    record LentPublish(byte[] run, RunSummary summary, List<Chain> chains) {}
 
     record LendRun(long firstPublish, long lastPublish) implements Request<LentRun> {}
 

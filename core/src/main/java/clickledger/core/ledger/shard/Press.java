@@ -42,11 +42,11 @@ final class Press {
         lastDraft = publishes;
     }
 
-    /** Sums deltas ahead of their publish, and says how many keys that has so far. */
-    CompletableFuture<Integer> sum(List<byte[]> deltas) {
+    /** Sums deltas ahead of their publish, and says what that has so far. */
+    CompletableFuture<PendingSums.Load> sum(List<byte[]> deltas) {
         return loop.background(() -> {
             deltas.forEach(sums::add);
-            return sums.size();
+            return sums.load();
         });
     }
 
@@ -81,8 +81,7 @@ final class Press {
         return result.thenApply(made -> new LentPublish(
                 store.bytesOf(made.run()),
                 made.run().summary(),
-                List.copyOf(made.chains().values()),
-                made.revisingEntries()));
+                List.copyOf(made.chains().values())));
     }
 
     private CompletableFuture<Result> make(Draft draft, Map<Integer, Chain> chains) {
@@ -93,7 +92,7 @@ final class Press {
         return loop.background(() -> {
             Map<Integer, Chain> chains = new TreeMap<>();
             lent.chains().forEach(chain -> chains.put(chain.period(), chain));
-            Result result = new Result(store.runOf(lent.run(), lent.summary()), chains, lent.revisingEntries());
+            Result result = new Result(store.runOf(lent.run(), lent.summary()), chains);
             // A replica that has just stopped leading has summed a part of this publish.
             sums.clear();
             return result;

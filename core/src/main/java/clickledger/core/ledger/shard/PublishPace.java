@@ -2,6 +2,7 @@ package clickledger.core.ledger.shard;
 
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.SourcePosition;
+import clickledger.core.ledger.publish.PendingSums.Load;
 import clickledger.core.model.ClusterSpec;
 import java.util.List;
 
@@ -25,20 +26,23 @@ final class PublishPace {
     /** Below about 4,000 deltas a second there is little to coalesce. */
     private static final long QUIET_BYTES_PER_MS = 60;
 
-    private static final long STORM_ENTRIES = 100_000;
+    private static final long STORM_DELTAS = 100_000;
 
     /** Sources tick twice a second, so one that is this far behind another has missed a round. */
     private static final long STRAGGLER_MS = 1200;
+
+    /** Added to a pause, so that a source whose timer runs a little fast still finds the round open. */
+    private static final long DRIFT_MS = 5;
 
     private final ClusterSpec spec;
     private final LedgerLimits limits;
     private long lastPublishMs;
     private long roundMs;
-    private boolean storm;
+    private Load atLastRound = Load.NONE;
     private boolean awaitsStraggler;
 
     /** What a publish would take: the pending deltas, and how far each source would be. */
-    record Prospect(long pendingBytes, long pendingSums, List<SourcePosition> reached) {
+    record Prospect(long pendingBytes, Load summed, List<SourcePosition> reached) {
         long watermarkMs() {
             return Positions.lowestThroughMs(reached);
         }
@@ -56,14 +60,9 @@ final class PublishPace {
         roundMs = nowMs + QUIET_MS;
     }
 
-    /** A storm is a large publish that mostly revises windows. */
-    void observe(long entries, long revisingEntries) {
-        storm = revisingEntries >= STORM_ENTRIES && revisingEntries > entries * 3 / 4;
-    }
-
     /** How long it is until the next round, or 0 if that is open. */
     long pauseMs(long nowMs) {
-        return Math.max(0, roundMs - nowMs);
+        return nowMs < roundMs ? roundMs - nowMs + DRIFT_MS : 0;
     }
 
     /** Whether the entry that is about to be logged publishes. If it ends a round, this sets the time of the next. */
@@ -71,27 +70,36 @@ final class PublishPace {
         long waitedMs = Math.max(QUIET_MS, nowMs - lastPublishMs);
         long intervalMs = intervalMs(prospect.pendingBytes() / waitedMs);
         boolean round = nowMs >= roundMs;
-        boolean stormWaits = storm && intervalMs == PEAK_MS && waitedMs < STORM_MS;
+        boolean stormWaits = isStorm(prospect.summed()) && waitedMs < STORM_MS;
         if ((round && !stormWaits) || isUrgent(watermarkMs, prospect)) {
             lastPublishMs = nowMs;
             roundMs = nowMs + intervalMs;
+            atLastRound = Load.NONE;
             awaitsStraggler = prospect.hasStraggler();
             return true;
         }
         if (round) {
             roundMs = nowMs + PEAK_MS;
+            atLastRound = prospect.summed();
         }
         // A source that came late doesn't wait a whole interval. The others' next round stays as they were told.
         if (awaitsStraggler && !prospect.hasStraggler()) {
             awaitsStraggler = false;
+            atLastRound = Load.NONE;
             return true;
         }
         return prospect.pendingBytes() == 0;
     }
 
+    /** Whether many deltas have come since the last round, and mostly revisions. */
+    private boolean isStorm(Load summed) {
+        long revisions = summed.revisions() - atLastRound.revisions();
+        return revisions >= STORM_DELTAS && revisions > (summed.deltas() - atLastRound.deltas()) * 3 / 4;
+    }
+
     private boolean isUrgent(long watermarkMs, Prospect prospect) {
         return prospect.pendingBytes() >= limits.pendingBytes()
-                || prospect.pendingSums() >= limits.pendingSums()
+                || prospect.summed().sums() >= limits.pendingSums()
                 || DeliverBatches.isAwaited(spec, watermarkMs, prospect.watermarkMs());
     }
 
