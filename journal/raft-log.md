@@ -71,3 +71,17 @@ Replacing the log meant reading all that Ratis does around it.
 
 An append no longer waits for anything, so it now runs wholly under Ratis's lock. A vote can't overtake it, where before we noticed
 afterwards that one had.
+
+## Majorities that could elect nobody
+
+Ratis lets a member vote only if its own log names it, and only for a candidate that its own log names. Both strand a sound majority.
+
+- A leader logs the change that adds a newcomer, and dies. The newcomer has not heard of it and refuses to vote, though the new voters
+  need it.
+- C is down while A's replica moves to D. Then B is lost and C returns. C refuses D, whom it doesn't know, and D's log is later than C's.
+
+Both came from reading, and each now has a test that failed before. `Ballots` answers those requests itself. Voting for a stranger is as
+safe as any vote; a removed member can't use it to disturb a group, because it is given only when no leader has been heard.
+
+On 0.1.0 a third stall was seen in a fault test: a newcomer was wiped while it caught up, and no later change was accepted. Ratis gives
+up on such a newcomer only after half a second with nothing to commit. The usual commits no longer pass through it, so it now does.

@@ -17,8 +17,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * the node that creation chose and widens none. So moves always come to an end.
  */
 final class LeaderSpread {
-    /** A node that has just come back, or that comes and goes, is left alone. */
-    private static final long MIN_FIT_MS = 5000;
+    /** A node that has just come back is left alone while its compiler is busiest, and so is one that comes and goes. */
+    private static final long MIN_FIT_MS = 15_000;
 
     private static final long MOVE_GAP_MS = 1000;
 

@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
-    private static final long WATCH_INTERVAL_MS = 200;
     private static final long FIRST_PAUSE_MS = 100;
     private static final long MAX_PAUSE_MS = 3000;
 
@@ -141,7 +140,7 @@ final class ReplicaKeeper {
             current.start(replicas);
             run = current;
             RunWatch watch = new RunWatch(services, current, recovery, spread, () -> invitedMs);
-            while (!closed.isDone() && !await(current.ending, WATCH_INTERVAL_MS)) {
+            while (!closed.isDone() && !await(current.ending, watch.intervalMs())) {
                 watch.check();
             }
             return current.ending.getNow(new Ending.Closed());

@@ -49,9 +49,14 @@ final class RunWatch {
         nextSlowCheckMs = Elapsed.nowMs();
     }
 
+    /** Little about a follower that serves is urgent. */
+    long intervalMs() {
+        return caughtUp && !leadership.isElected() ? 500 : 200;
+    }
+
     void check() throws IOException {
         if (!member.isAlive()) {
-            if (member.voters().contains(member.self())) {
+            if (member.voters().current().contains(member.self())) {
                 throw new IOException("Raft has closed this member");
             }
             run.end(new Ending.Unseated());

@@ -19,6 +19,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  */
 record RaftCall(ShardId shard, Kind kind, byte[] proto, List<byte[]> data, long commitIndex, long resumeIndex)
         implements Request<RaftCall.Answer> {
+    private static final int CATCH_UP_BYTES = 3 << 20;
+
     enum Kind {
         APPEND,
         HEARTBEAT,
@@ -56,6 +58,12 @@ record RaftCall(ShardId shard, Kind kind, byte[] proto, List<byte[]> data, long 
 
     @Override
     public Lane lane() {
-        return kind == Kind.APPEND ? Lane.DATA : Lane.URGENT;
+        if (kind != Kind.APPEND) {
+            return Lane.URGENT;
+        }
+        // A follower that catches up must not delay the clicks that go to its node.
+        boolean catchingUp =
+                data.size() > 1 && data.stream().mapToInt(bytes -> bytes.length).sum() >= CATCH_UP_BYTES;
+        return catchingUp ? Lane.BULK : Lane.DATA;
     }
 }

@@ -35,6 +35,7 @@ final class RaftInbox implements AutoCloseable {
     private final RatisLog log;
     private final RaftOwner owner;
     private final Backlog backlog;
+    private final Ballots ballots;
     private final ThreadPoolExecutor slowLane;
     private final AtomicBoolean appending = new AtomicBoolean();
     private volatile long leaderCommitIndex = -1;
@@ -45,6 +46,7 @@ final class RaftInbox implements AutoCloseable {
         this.log = log;
         this.owner = owner;
         this.backlog = backlog;
+        ballots = new Ballots(division, this::leaderSilenceMs);
         slowLane = new ThreadPoolExecutor(
                 0,
                 1,
@@ -88,8 +90,7 @@ final class RaftInbox implements AutoCloseable {
     private CompletableFuture<byte[]> vote(int fromNode, RaftCall call) throws IOException {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.proto());
         checkAddresses(fromNode, request.getServerRequest());
-        return CompletableFuture.completedFuture(
-                division.getRaftServer().requestVote(request).toByteArray());
+        return CompletableFuture.completedFuture(ballots.answer(request).toByteArray());
     }
 
     private CompletableFuture<byte[]> stand(int fromNode, RaftCall call) throws IOException {

@@ -100,6 +100,7 @@ public final class RaftMember implements AutoCloseable {
     public void start() throws IOException {
         entries.start("log-" + rpc.shard, rpc.owner::failed);
         server.start();
+        RatisInternals.stopPauseMonitor(server);
         rpc.network.members.put(rpc.shard, this);
     }
 

@@ -15,7 +15,7 @@ final class RaftTiming {
     static final long QUORUM_SILENCE_MS = 600;
 
     /** A log in which an entry has waited this long to be synced is on a stalled disk. */
-    static final long STALL_MS = 300;
+    static final long STALL_MS = 500;
 
     static final long STUCK_CANDIDATE_MS = 10_000;
     static final long URGENT_TIMEOUT_MS = 1000;

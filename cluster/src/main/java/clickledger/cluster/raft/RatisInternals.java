@@ -6,9 +6,14 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.MemoizedSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** All the private members of Ratis that we touch. If a new version changes one, no member starts. */
 final class RatisInternals {
@@ -20,6 +25,12 @@ final class RatisInternals {
     private static final Method UPDATE_COMMIT = method(SERVER, "submitUpdateCommitEvent");
     private static final Method STAND = method(SERVER, "changeToCandidate", boolean.class);
     private static final Method RESET_TIMER = method(SERVER, "updateLastRpcTime", NEWS);
+    private static final Method START_AS = method(SERVER, "startAsPeer", RaftPeerRole.class);
+    private static final Method TAKE_TERM =
+            method(SERVER, "changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
+    private static final Method GRANT_VOTE = method(STATE, "grantVote", RaftPeerId.class);
+    private static final Method STORE_VOTE = method(STATE, "persistMetadata");
+    private static final Method LAST_ENTRY = method(STATE, "getLastEntry");
     private static final Method SET_VOTERS = method(STATE, "setRaftConf", LogEntryProto.class);
 
     /** One of the kinds of news that reset the timer and do nothing else. */
@@ -34,9 +45,16 @@ final class RatisInternals {
     static void install(RaftServer.Division division, RaftLog log) {
         Object state = call(GET_STATE, division);
         try {
-            Field field = STATE.getDeclaredField("log");
-            field.setAccessible(true);
-            field.set(state, MemoizedSupplier.valueOf(() -> open(log, state)));
+            field(STATE, "log").set(state, MemoizedSupplier.valueOf(() -> open(log, state)));
+        } catch (ReflectiveOperationException e) {
+            throw changed(e);
+        }
+    }
+
+    /** Each server has a thread that watches for pauses, only to close it for good or to end a lead, as an election would. */
+    static void stopPauseMonitor(RaftServer server) {
+        try {
+            ((JvmPauseMonitor) field(server.getClass(), "pauseMonitor").get(server)).stop();
         } catch (ReflectiveOperationException e) {
             throw changed(e);
         }
@@ -45,6 +63,24 @@ final class RatisInternals {
     /** Has a leader work out its commit index again. */
     static void updateCommit(RaftServer.Division division) {
         call(UPDATE_COMMIT, division);
+    }
+
+    /** Makes a bystander a follower, which may vote. The caller holds Ratis's lock. */
+    static void follow(RaftServer.Division division) {
+        call(START_AS, division, RaftPeerRole.FOLLOWER);
+    }
+
+    /** Returns once the vote is on disk. The caller holds Ratis's lock. */
+    static void voteInNewTerm(RaftServer.Division division, long term, RaftPeerId candidate) {
+        call(TAKE_TERM, division, term, true, "a vote");
+        Object state = call(GET_STATE, division);
+        call(GRANT_VOTE, state, candidate);
+        call(STORE_VOTE, state);
+    }
+
+    /** In the log or, if that is empty, in the checkpoint. */
+    static @Nullable TermIndex lastEntry(RaftServer.Division division) {
+        return (TermIndex) call(LAST_ENTRY, call(GET_STATE, division));
     }
 
     /** Has a follower ask for pre-votes now. The caller holds Ratis's lock. */
@@ -72,6 +108,12 @@ final class RatisInternals {
         } catch (ClassNotFoundException e) {
             throw changed(e);
         }
+    }
+
+    private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
+        Field field = owner.getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
     }
 
     private static Method method(Class<?> owner, String name, Class<?>... parameters) {

@@ -25,8 +25,6 @@ final class RatisSettings {
         Log.setAppendEntriesComposeEnabled(properties, false);
         RaftServerConfigKeys.setStagingCatchupGap(properties, 50);
         RaftServerConfigKeys.setStagingTimeout(properties, ms(3000));
-        // By default a process that was paused for a minute closes its server for good.
-        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         return properties;
     }
 

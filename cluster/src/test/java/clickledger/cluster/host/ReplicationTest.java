@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -188,10 +189,33 @@ class ReplicationTest {
         }
     }
 
+    @Test
+    void aVoterThatMissedAMoveElectsTheNewcomer() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 4, 3)) {
+            cluster.add(3, 0);
+            List<Integer> voters = cluster.leader().report().orElseThrow().voters();
+            Node newcomer = cluster.nodes.stream()
+                    .filter(node -> !voters.contains(node.id))
+                    .findFirst()
+                    .orElseThrow();
+            Node absent = cluster.node(voters.get(2));
+            Node lost = cluster.node(voters.get(1));
+            absent.stop();
+            place(cluster, Stream.of(lost.id, absent.id, newcomer.id).sorted().toList());
+            lost.stop();
+            cluster.node(voters.get(0)).stop();
+
+            absent.start();
+
+            cluster.assertNothingLost();
+        }
+    }
+
     private static void place(TestCluster cluster, List<Integer> nodes) {
         await().until(() -> {
             cluster.add(1, 0);
-            return cluster.node(1)
+            return cluster.running()
+                    .getFirst()
                     .router
                     .callLeader(SHARD, new PlaceReplicas(nodes), PATIENT_MS)
                     .join()

@@ -105,6 +105,22 @@ class RaftGroupTest {
         }
     }
 
+    /** Ratis looks for such a newcomer only when it has had nothing to commit for a while. */
+    @Test
+    void aChangeWhoseNewcomerIsGoneIsGivenUpUnderLoad() {
+        List<PeerId> wanted = new ArrayList<>(VOTERS);
+        wanted.add(new PeerId(followers.getFirst().id.node(), 99));
+
+        CompletableFuture<Boolean> change = leader.member.leadership().changeVoters(VOTERS, wanted);
+
+        await().until(() -> {
+            propose(new byte[100]);
+            return change.isDone();
+        });
+        assertThat(change.join()).isFalse();
+        assertThat(leader.member.voters().current()).containsExactlyInAnyOrderElementsOf(VOTERS);
+    }
+
     private long propose(byte[] entry) {
         long index = leader.member.commitIndex() + 1;
         assertThat(leader.member.propose(leader.member.term(), 0, entry)).isTrue();

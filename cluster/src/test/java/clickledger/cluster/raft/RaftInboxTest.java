@@ -23,6 +23,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -52,11 +53,14 @@ class RaftInboxTest {
     @BeforeEach
     void start(@TempDir Path directory) throws IOException {
         marks = new MarkFile(directory, List.of(SHARD));
+        join(directory.resolve("log"), List.of(FOLLOWER, LEADER, CANDIDATE));
+    }
+
+    private void join(Path log, List<PeerId> founders) throws IOException {
         MarkFile.Slot mark = marks.slot(SHARD);
         mark.reset(new Mark(FOLLOWER.incarnation(), 0, -1));
-        LogFolder folder = new LogFolder(directory.resolve("log"), SHARD);
-        var origin = new RaftMember.Origin(
-                FOLLOWER, List.of(FOLLOWER, LEADER, CANDIDATE), folder, folder.recover(null, mark), null, mark);
+        LogFolder folder = new LogFolder(log, SHARD);
+        var origin = new RaftMember.Origin(FOLLOWER, founders, folder, folder.recover(null, mark), null, mark);
         member = new RaftMember(network, SHARD, origin, new IdleOwner());
         member.start();
     }
@@ -112,7 +116,7 @@ class RaftInboxTest {
     @Test
     void aRepeatedAppendDoesNotUndoALaterChangeOfVoters() {
         appendFirstEntry().join();
-        append(LogEntryProto.newBuilder().setIndex(1).setConfigurationEntry(changedVoters()))
+        append(LogEntryProto.newBuilder().setIndex(1).setConfigurationEntry(voters(FOLLOWER, LEADER, ADDED)))
                 .join();
         assertThat(member.voters().contains(ADDED)).isTrue();
 
@@ -134,17 +138,63 @@ class RaftInboxTest {
                 .join();
 
         AppendEntriesReplyProto reply = append(
-                        2, LogEntryProto.newBuilder().setIndex(1).setConfigurationEntry(changedVoters()))
+                        2,
+                        LogEntryProto.newBuilder().setIndex(1).setConfigurationEntry(voters(FOLLOWER, LEADER, ADDED)))
                 .join();
 
         assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
         assertThat(member.voters().contains(ADDED)).isTrue();
     }
 
-    private static RaftConfigurationProto.Builder changedVoters() {
+    /** The leader has logged the change that adds it, and died. Without this vote, nobody could ever win. */
+    @Test
+    void aNewcomerThatHasNotHeardOfItsAdmissionStillVotes(@TempDir Path log) throws IOException {
+        member.close();
+        join(log, List.of());
+        AppendEntriesRequestProto.Builder catchUp = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(from(LEADER))
+                .setLeaderTerm(1)
+                .setInitializing(true)
+                .addEntries(
+                        LogEntryProto.newBuilder().setTerm(1).setConfigurationEntry(voters(LEADER, CANDIDATE, ADDED)));
+        member.inbox
+                .receive(LEADER.node(), RaftCall.ofAppend(SHARD, catchUp, -1, 0))
+                .join();
+
+        assertThat(votes(CANDIDATE, 2, 1)).isTrue();
+    }
+
+    /** It was down while the voters changed, and it and the newcomer are now the only majority. */
+    @Test
+    void itVotesOnceATermForACandidateThatItDoesNotKnowIfThatHasALaterLog() {
+        appendFirstEntry().join();
+        await().atMost(PATIENCE).until(() -> member.leaderSilenceMs() >= RaftTiming.MIN_ELECTION_MS);
+
+        assertThat(votes(ADDED, 2, 0)).isFalse();
+        assertThat(votes(ADDED, 2, 5)).isTrue();
+        assertThat(marks.slot(SHARD).get().orElseThrow().ballot()).isEqualTo(Mark.ballot(2, true));
+        assertThat(votes(CANDIDATE, 2, 9)).isFalse();
+        assertThat(votes(new PeerId(5, 5), 2, 9)).isFalse();
+    }
+
+    private boolean votes(PeerId candidate, long term, long lastIndexOfTermOne) {
+        byte[] request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(from(candidate))
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(1).setIndex(lastIndexOfTermOne))
+                .build()
+                .toByteArray();
+        RaftCall.Answer answer = member.inbox
+                .receive(candidate.node(), new RaftCall(SHARD, RaftCall.Kind.VOTE, request, List.of(), -1, 0))
+                .join();
+        return JavaUtils.callAsUnchecked(() -> RequestVoteReplyProto.parseFrom(answer.proto()))
+                .getServerReply()
+                .getSuccess();
+    }
+
+    private static RaftConfigurationProto.Builder voters(PeerId... peers) {
         RaftConfigurationProto.Builder voters = RaftConfigurationProto.newBuilder();
-        RaftMember.raftPeers(List.of(FOLLOWER, LEADER, ADDED))
-                .forEach(peer -> voters.addPeers(peer.getRaftPeerProto()));
+        RaftMember.raftPeers(List.of(peers)).forEach(peer -> voters.addPeers(peer.getRaftPeerProto()));
         return voters;
     }
 
