@@ -21,7 +21,7 @@ import java.util.zip.CRC32C;
 /** Copies files and checkpoints from a shard's other replicas. Its calls block. */
 record FileCopier(HostServices services, ShardId shard, FileStore store, IntConsumer pace) {
     private static final long TIMEOUT_MS = 5000;
-    private static final int CHUNKS_IN_FLIGHT = 3;
+    private static final int CHUNKS_IN_FLIGHT = 6;
 
     /** A checkpoint, and the node that has its files. */
     record Offer(int node, Manifest manifest) {}

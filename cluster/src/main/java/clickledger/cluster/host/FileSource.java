@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives other nodes this node's checkpoints and files. It needs no running replica, and no quorum. */
 final class FileSource {
-    static final int CHUNK_BYTES = 1 << 20;
+    /** Under half of the smallest heap region, or the collector would give each chunk a region of its own. */
+    static final int CHUNK_BYTES = 480 << 10;
 
     private final Function<ShardId, @Nullable ReplicaKeeper> keepers;
 

@@ -6,13 +6,12 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.Durable;
+import clickledger.storage.disk.FileChecksum;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.IntConsumer;
-import java.util.zip.CRC32C;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -136,20 +135,11 @@ final class ShardFolder {
 
     /** Reads the whole file, telling {@code pace} of each piece. */
     boolean holdsIntact(FileRef file, IntConsumer pace) {
-        if (!hasSizeOf(file)) {
-            return false;
-        }
-        CRC32C crc = new CRC32C();
-        byte[] piece = new byte[Math.clamp(file.sizeBytes(), 1, 1 << 20)];
-        try (InputStream in = Files.newInputStream(files().resolve(file.name()))) {
-            for (int read = in.read(piece); read >= 0; read = in.read(piece)) {
-                crc.update(piece, 0, read);
-                pace.accept(read);
-            }
+        try {
+            return hasSizeOf(file) && FileChecksum.of(files().resolve(file.name()), pace) == file.crc32c();
         } catch (IOException _) {
             return false;
         }
-        return (int) crc.getValue() == file.crc32c();
     }
 
     void delete() throws IOException {

@@ -1,6 +1,5 @@
 package clickledger.server.http;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;

@@ -1,8 +1,8 @@
 package clickledger.server.ingest;
 
+import clickledger.server.http.Bytes;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
-import clickledger.server.http.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;

@@ -1,9 +1,9 @@
 package clickledger.server.ingest;
 
+import clickledger.server.http.Bytes;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import io.netty.handler.codec.http.HttpUtil;
-import clickledger.server.http.Bytes;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;

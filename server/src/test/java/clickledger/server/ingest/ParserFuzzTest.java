@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.Attempt;
+import clickledger.server.http.Bytes;
 import clickledger.server.http.Mutator;
 import clickledger.server.http.Problem;
 import java.io.ByteArrayOutputStream;
-import clickledger.server.http.Bytes;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;

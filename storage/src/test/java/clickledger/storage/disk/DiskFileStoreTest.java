@@ -11,6 +11,7 @@ import clickledger.core.replica.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,7 +46,12 @@ class DiskFileStoreTest {
             sink.write(content);
             assertThat(sink.finish()).isEqualTo(write(new MemoryFileStore(), content));
         }
-        assertThat(Files.readAllBytes(directory.resolve("file"))).isEqualTo(content);
+        Path file = directory.resolve("file");
+        assertThat(Files.readAllBytes(file)).isEqualTo(content);
+        for (Path path : List.of(file, Files.createSymbolicLink(directory.resolve("link"), file))) {
+            assertThat(FileChecksum.of(path, _ -> {}))
+                    .isEqualTo(write(new MemoryFileStore(), content).crc32c());
+        }
     }
 
     @Test
