@@ -16,9 +16,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Feeds a replica its committed entries and its role, and answers its proposals. It runs on the replica's loop. */
 final class Applier {
+    private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
     /** How long a replay may keep the loop from other tasks. */
     private static final long SLICE_MS = 2;
 
@@ -128,6 +132,7 @@ final class Applier {
         // Every term begins with an entry, so a replica that has applied one of this term has all earlier ones.
         if (barriers == null && member.leadership().leadsIn(appliedTerm)) {
             barriers = new ReadBarriers(member, loop, appliedTerm, appliedIndex);
+            LOG.info("{} leads in term {}", member.shard(), appliedTerm);
             replica().leadershipChanged(true);
             onRoleChange.run();
         }

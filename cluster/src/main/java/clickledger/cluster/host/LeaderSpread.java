@@ -40,6 +40,18 @@ final class LeaderSpread {
         return leaving;
     }
 
+    /** Who takes over from a leader that must go. If its node is stopping there is time to choose one that has warmed up. */
+    Optional<PeerId> successor(ShardId shard, Leadership leadership) {
+        List<PeerId> fit = leadership.successors(0);
+        if (!leaving) {
+            return fit.stream().findFirst();
+        }
+        List<PeerId> warm = leadership.successors(MIN_FIT_MS);
+        Map<Integer, Long> leads = leads(shard.kind());
+        return (warm.isEmpty() ? fit : warm)
+                .stream().min(Comparator.comparing(peer -> leads.getOrDefault(peer.node(), 0L)));
+    }
+
     /** Names one move a second at most, so that each is announced before the next is weighed. */
     synchronized Optional<PeerId> betterLeader(ShardId shard, Leadership leadership) {
         long nowMs = Elapsed.nowMs();

@@ -128,7 +128,7 @@ final class RunWatch {
             LOG.info("{} steps down: it hears no majority", run.shard);
             transfer = leadership.transfer(null);
         } else if (flaw != null) {
-            leadership.successors(0).stream().findFirst().ifPresent(successor -> {
+            spread.successor(run.shard, leadership).ifPresent(successor -> {
                 LOG.info("{} passes its lead to node {}: {}", run.shard, successor.node(), flaw);
                 transfer = leadership.transfer(successor);
             });

@@ -75,7 +75,7 @@ final class DirectLead {
 
     private boolean isSettled() {
         DivisionInfo info = division.getInfo();
-        return info.isAlive() && info.isLeaderReady() && handOvers.get() == 0;
+        return info.isAlive() && info.isLeader() && handOvers.get() == 0;
     }
 
     private long syncedIndex(PeerId voter, long term) {

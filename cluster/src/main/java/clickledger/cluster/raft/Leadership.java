@@ -47,8 +47,9 @@ public final class Leadership {
         return division.getInfo().isLeader();
     }
 
+    /** For a caller that has seen an entry of that term committed. */
     public boolean leadsIn(long term) {
-        return division.getInfo().isLeaderReady() && division.getInfo().getCurrentTerm() == term;
+        return isElected() && division.getInfo().getCurrentTerm() == term;
     }
 
     /**

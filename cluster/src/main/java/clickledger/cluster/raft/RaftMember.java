@@ -104,6 +104,10 @@ public final class RaftMember implements AutoCloseable {
         rpc.network.members.put(rpc.shard, this);
     }
 
+    public ShardId shard() {
+        return rpc.shard;
+    }
+
     public PeerId self() {
         return self;
     }

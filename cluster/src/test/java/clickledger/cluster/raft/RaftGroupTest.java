@@ -151,7 +151,7 @@ class RaftGroupTest {
         }
 
         boolean leads() {
-            return member.leadership().leadsIn(member.term());
+            return member.division.getInfo().isLeaderReady();
         }
 
         @Override
