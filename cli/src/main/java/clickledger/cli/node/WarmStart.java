@@ -51,7 +51,16 @@ public record WarmStart(Path file) {
 
     /** For a JVM that is to write down what it did, when it exits. */
     public static List<String> recordingTo(Path recording) {
-        return List.of("-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording, "-Xlog:aot=error");
+        return List.of(
+                "-XX:AOTMode=record",
+                "-XX:AOTConfiguration=" + recording,
+                "-Xlog:aot=error",
+                // About an eighth of the usual counts, so that a short rehearsal reaches the methods that run once a
+                // message, which a node would otherwise still be compiling minutes after its start.
+                "-XX:Tier4InvocationThreshold=600",
+                "-XX:Tier4MinInvocationThreshold=100",
+                "-XX:Tier4CompileThreshold=3000",
+                "-XX:Tier4LoadFeedback=50");
     }
 
     /** Makes the cache from a recording of a JVM that had these options. It appears whole or not at all. */
