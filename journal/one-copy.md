@@ -63,7 +63,8 @@ between replicas. Storing UUIDs as 16 raw bytes would make an id one small read,
 
 Short pages cost 0.9 bytes a row. They also cost DuckDB about 20 ns an id, since it spends some 6 µs on setting up zstd for each
 page. A dictionary for sources won back 1.6 bytes at about equal CPU. The writer's profile is now flat: zstd 13%, the dictionary 11%,
-SHA-256 8%, and the rest in delta encoders and copying.
+SHA-256 8%, and the rest in delta encoders and copying. A dictionary of our own, with no object for each value, gave the same
+bytes and took 13%, so the library's stayed.
 
 ## Stalls
 

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.host.FileSource.Chunk;
+import clickledger.core.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -14,7 +15,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
@@ -27,11 +27,11 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, IntCons
     record Offer(int node, Manifest manifest) {}
 
     /** The file appears only if it arrives whole and right. Otherwise this throws a {@link Refusal}. */
-    void copy(int node, FileRef file, Function<String, FileStore.Sink> create) {
+    void copy(int node, FileRef file) {
         CRC32C crc = new CRC32C();
         ArrayDeque<CompletableFuture<Chunk>> inFlight = new ArrayDeque<>();
         long askedBytes = 0;
-        try (FileStore.Sink sink = create.apply(file.name())) {
+        try (FileStore.Sink sink = create(file.name())) {
             while (askedBytes < file.sizeBytes() || !inFlight.isEmpty()) {
                 for (;
                         askedBytes < file.sizeBytes() && inFlight.size() < CHUNKS_IN_FLIGHT;
@@ -88,9 +88,14 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, IntCons
                 .isPresent();
     }
 
+    /** Only a leader reads archive files soon, and it writes its own. */
+    private FileStore.Sink create(String name) {
+        return ArchiveNames.segmentOf(name).isPresent() ? store.createUncached(name) : store.create(name);
+    }
+
     private boolean tryCopy(int node, FileRef file) {
         try {
-            copy(node, file, store::create);
+            copy(node, file);
             return true;
         } catch (Refusal _) {
             return false;

@@ -72,13 +72,13 @@ record RunContext(ReplicaRun run, HostServices services) implements ReplicaConte
         });
     }
 
-    /** Not paced: these copies must keep up with the clicks, whatever their rate. Only a leader reads them soon. */
+    /** Not paced: these copies must keep up with the clicks, whatever their rate. */
     @Override
     public CompletableFuture<Done> fetch(int node, FileRef file) {
         FileCopier copier =
                 new FileCopier(services, run.shard, run.files, new Pacer(Long.MAX_VALUE).until(run.loop::isStopped));
         return run.loop.blocking(() -> {
-            copier.copy(node, file, run.files::createUncached);
+            copier.copy(node, file);
             return Done.DONE;
         });
     }
