@@ -51,3 +51,22 @@ copies gained too. Writes to one peer share a flush.
 
 Calls within a node had a `CompletableFuture.orTimeout` each. Setting and cancelling those woke the JDK's timer thread 1,700 times a second
 over three nodes, for timeouts that never fire. `Deadlines` sets a timer only for the earliest.
+
+## A slower beat for light loads, which lost
+
+At 25,000/s a node gets a request every 12 ms, so most rounds hold one and the beat joins nothing. [A patch](experiments/slow-beat.patch)
+held small rounds for a 30 ms beat, but only after seeing that senders did not wait for each answer. I expected it to save 0.12 cores.
+
+| at 25,000/s, one run each | peer, HTTP and click threads, cores | their wake-ups/s | p50 / p99, ms |
+|---|---|---|---|
+| The 10 ms beat alone | 0.26, 0.16, 0.12 | 5,150 | 21 / 28 |
+| With the slower beat | 0.27, 0.17, 0.10 | 3,450 | 19 / 35 |
+
+A third of the wake-ups went, and no CPU. A pair of runs on shared cores agreed. Both were in the JVM's first minute, when code that runs
+less often is also compiled later, so a long run might show some gain. That was not enough to keep a second heuristic.
+
+## Many shards
+
+A gateway sends to every click shard on every beat, so a cluster's messages grow with the square of its nodes. Hence the beat grows with
+the shards, which holds a gateway to 2,000 messages a second up to 100 of them. Splitting a request 100 ways costs the gateway itself
+little: before 100 stub shards it took 1.16 µs an attempt at 500,000/s, without the messages' own cost.
