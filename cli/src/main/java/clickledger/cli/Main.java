@@ -24,6 +24,7 @@ import clickledger.cli.node.NodeCommand;
 import clickledger.cli.status.StatusCommand;
 import clickledger.cli.token.TokenCommand;
 import clickledger.core.replica.Refusal;
+import clickledger.server.node.Node;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import picocli.CommandLine;
@@ -34,7 +35,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "clickledger",
         description = "Counts and bills ad clicks, exactly.",
-        version = "clickledger 0.1.0",
+        versionProvider = Main.Version.class,
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
@@ -64,6 +65,13 @@ import picocli.CommandLine.ScopeType;
         })
 public final class Main {
     private Main() {}
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"clickledger " + Node.RELEASE};
+        }
+    }
 
     public static void main(String[] args) {
         System.exit(commandLine().execute(args.length == 0 ? new String[] {"--help"} : args));

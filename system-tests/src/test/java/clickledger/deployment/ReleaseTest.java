@@ -22,8 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Follows the README and the operations page with the release archive, away from the checkout. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class ReleaseTest {
+    private static final String RELEASE = System.getProperty("release");
     private static final Path ARCHIVE =
-            Path.of("../cli/target/clickledger-0.1.0.tar.gz").toAbsolutePath();
+            Path.of("../cli/target/clickledger-" + RELEASE + ".tar.gz").toAbsolutePath();
     private static final int EXIT_AFTER_SIGTERM = 143;
 
     @TempDir
@@ -47,6 +48,12 @@ class ReleaseTest {
         if (LocalCluster.exists(home.resolve(".local/demo"))) {
             LocalCluster.open(home.resolve(".local/demo")).kill();
         }
+    }
+
+    @Test
+    void knowsItsReleaseAndSoDoesItsChangelog() throws Exception {
+        assertThat(succeed("./clickledger --version")).isEqualTo("clickledger " + RELEASE + "\n");
+        assertThat(succeed("grep -m1 '^## ' CHANGELOG.md")).isEqualTo("## " + RELEASE + "\n");
     }
 
     @Test

@@ -26,12 +26,17 @@ import java.nio.channels.FileChannel;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One node: its parts, started in order and stopped in reverse. */
 public final class Node implements AutoCloseable {
+    /** From the jar's manifest. */
+    public static final String RELEASE =
+            Objects.requireNonNullElse(Node.class.getPackage().getImplementationVersion(), "unreleased");
+
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
     private final Deque<AutoCloseable> started = new ArrayDeque<>();
@@ -102,9 +107,10 @@ public final class Node implements AutoCloseable {
                 new ConsoleRoutes().routes()));
         started.push(() -> host.handOverLeadership().join());
         LOG.info(
-                "node {} of cluster {} has started",
+                "node {} of cluster {} has started, on release {}",
                 config.nodeId(),
-                config.spec().clusterId());
+                config.spec().clusterId(),
+                RELEASE);
     }
 
     private <T extends AutoCloseable> T own(T part) {
