@@ -74,7 +74,7 @@ public record ClusterDefinition(
                 currency.getCurrencyCode(),
                 currency.getDefaultFractionDigits(),
                 shards,
-                settings.find(Setting.LEDGER_SHARDS).orElse(shards),
+                shards,
                 settings.get(Setting.SALTING),
                 new SecureRandom().nextLong(),
                 settings.get(Setting.SEGMENT_ROWS));

@@ -27,6 +27,7 @@ final class ReplicaRun implements RaftOwner {
     private static final long MAX_OPENING_BACKLOG_BYTES = 2L << 30;
 
     final ShardId shard;
+    final FetchPace fetchPace = new FetchPace();
     final ShardFolder folder;
     final DiskFileStore files;
     final ThreadLoop loop;

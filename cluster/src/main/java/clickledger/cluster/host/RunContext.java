@@ -75,8 +75,8 @@ record RunContext(ReplicaRun run, HostServices services) implements ReplicaConte
     /** Not paced: these copies must keep up with the clicks, whatever their rate. */
     @Override
     public CompletableFuture<Done> fetch(int node, FileRef file) {
-        FileCopier copier =
-                new FileCopier(services, run.shard, run.files, new Pacer(Long.MAX_VALUE).until(run.loop::isStopped));
+        Pacer pacer = new Pacer(run.fetchPace.bytesPerSecond(file.sizeBytes(), run.loop.elapsedMs()));
+        FileCopier copier = new FileCopier(services, run.shard, run.files, pacer.until(run.loop::isStopped));
         return run.loop.blocking(() -> {
             copier.copy(node, file);
             return Done.DONE;

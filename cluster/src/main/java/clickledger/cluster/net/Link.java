@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -62,10 +63,14 @@ final class Link {
         return answer;
     }
 
-    /** Drops a connection that has gone silent, rather than wait for TCP to back off and retry. */
+    /**
+     * Drops a connection that has gone silent, rather than wait for TCP to back off and retry. A handshake is
+     * left to its own timeout: when many nodes start at once it is slow, and beginning again makes it slower.
+     */
     void reset() {
         loop.execute(() -> {
-            if (channel != null) {
+            SslHandler ssl = channel == null ? null : channel.pipeline().get(SslHandler.class);
+            if (channel != null && (ssl == null || ssl.handshakeFuture().isDone())) {
                 channel.close();
             }
         });

@@ -49,6 +49,13 @@ final class ClickMachine {
     private final Consumer<List<DeltaBatch>> onBatch;
     private final Consumer<RawSegment> onSegment;
     private final int maxTicks;
+
+    /**
+     * Shards fill at the same rate. With segments of one size they would all write their files in the same moment, and
+     * take every core from the clicks. Replicas must agree on it, so it is part of the log's format.
+     */
+    private final int maxRows;
+
     private final HeavyHitters heavyHitters;
     private final OpenBatch batch;
     private final Tally tally;
@@ -66,6 +73,7 @@ final class ClickMachine {
 
     ClickMachine(
             ClusterSpec spec,
+            int shard,
             State state,
             IdIndex ids,
             VerdictStore verdictStore,
@@ -76,6 +84,7 @@ final class ClickMachine {
         this.onBatch = onBatch;
         this.onSegment = onSegment;
         maxTicks = Math.min(MAX_TICKS_BETWEEN_CHECKPOINTS, spec.segmentRows());
+        maxRows = spec.segmentRows() - spec.segmentRows() / 20 * (shard % 5);
         heavyHitters = new HeavyHitters(state.heavyHitters());
         batch = new OpenBatch(
                 spec, heavyHitters, state.counters().salted(), state.counters().deltaRows());
@@ -137,7 +146,7 @@ final class ClickMachine {
 
     boolean checkpointIsDue() {
         return cutSinceCheckpoint
-                || (lastWasFormat1 ? ids.openIsFullInFormat1(stampMs()) : ids.openIsFull())
+                || (lastWasFormat1 ? ids.openIsFullInFormat1(stampMs()) : ids.openIsFull() || ids.openRows() >= maxRows)
                 || stampMs() - segmentOpenedMs >= MAX_SEGMENT_AGE_MS
                 || verdictStore.openBytes() >= MAX_OPEN_VERDICT_BYTES
                 || ticksSinceCheckpoint >= maxTicks;

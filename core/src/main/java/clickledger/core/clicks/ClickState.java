@@ -29,7 +29,13 @@ final class ClickState {
                 parts.verdicts().open(context, saved.verdicts(), saved.machine().stampMs());
         outbox = new Outbox(context, saved.outbox());
         machine = new ClickMachine(
-                context.spec(), saved.machine(), ids, verdicts, outbox::add, rolled -> archive.rolled(rolled.info()));
+                context.spec(),
+                context.shard().index(),
+                saved.machine(),
+                ids,
+                verdicts,
+                outbox::add,
+                rolled -> archive.rolled(rolled.info()));
         checkpointer = new Checkpointer(context, ids, verdicts, outbox, archive);
     }
 

@@ -1,0 +1,23 @@
+package clickledger.cluster.host;
+
+/**
+ * How fast a replica fetches its shard's new files. At full speed, the copies of one segment fill the network and the
+ * processors for a moment, and every click waits. So a file takes a third of the time since the one before it: that keeps
+ * up with any rate of clicks, and speeds up by itself through a backlog. Confined to the replica's loop.
+ */
+final class FetchPace {
+    static final long SLOWEST_BYTES_PER_SECOND = 12 << 20;
+
+    private static final int HEADROOM = 3;
+
+    private long lastStartMs = Long.MIN_VALUE / 2;
+
+    long bytesPerSecond(long sizeBytes, long nowMs) {
+        if (sizeBytes <= FileSource.CHUNK_BYTES) {
+            return Long.MAX_VALUE;
+        }
+        long sinceMs = Math.max(1, nowMs - lastStartMs);
+        lastStartMs = nowMs;
+        return Math.max(SLOWEST_BYTES_PER_SECOND, HEADROOM * sizeBytes * 1000 / sinceMs);
+    }
+}
