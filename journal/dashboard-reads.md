@@ -7,8 +7,8 @@ At 5,000 reads a second beside 250,000 attempts, the read p99 was 386 ms against
 ## The cause
 
 We had suspected the ranking of the advertiser with 250,000 ads, or reads queueing in front of writes. It was neither. The slow seconds came with each segment roll, and the
-collector's log showed why: every pause over 15 ms (they were 30 to 75) was nearly all *system* time. `bench` started its nodes without touching the heap first, and on a virtual
-machine a first touch is dear. Reads allocated about as much again as writes, which pushed the collector into fresh pages. Nodes from `init` touched theirs at the start, so this part
+collector's log showed why: every pause over 25 ms (they reached 54) was nearly all *system* time. `bench` started its nodes without touching the heap first, and on a virtual
+machine a first touch is dear. Reads made about two fifths of all allocation, which pushed the collector into fresh pages. Nodes from `init` touched theirs at the start, so this part
 was the benchmark's own.
 
 The other part was that a read cost about 500 µs of CPU, and finding the figures was the smaller share of it. The rest went to rebuilding 60 records from CBOR by reflection, formatting 120
@@ -68,7 +68,7 @@ average of about 40. Times are from one client, in ms: the median of five, or of
 | A small ad's raw clicks of the day, a page | 258 | 183 | 155 |
 
 The first column already has packed pages. The worst was paging through top ads, which ordered all earlier places again for each page. Printing made a new number format for each figure.
-The gains in causes and raw clicks came from changes to the archive. `clickledger feed` wrote 170,000 entries a second, against 53,000 before on a busier machine.
+The gains in causes and raw clicks are not from these changes: the archive was rewritten meanwhile, and the machine was less busy. `clickledger feed` wrote 170,000 entries a second, against 53,000 before on a busier machine.
 
 Raw clicks are a scan of the archive, so a full-size day would take about a minute of pages, by extrapolation. A `fraud` entry searches every segment between its clicks and its verdicts,
 which was not timed on a full-size day.

@@ -4,7 +4,7 @@
 
 1. Every click shard sent every ledger shard a batch at each tick, empty or not. That is 20,000 messages a second with 100 shards, and each ledger
    shard logged two to five entries a second, at 1 to 3 ms of CPU each, even when idle.
-2. The ledger took about 0.6 µs an attempt over three replicas, against a share of 0.35 in a budget of 3. Each publish also allocated over 100 MB.
+2. The ledger took about 0.6 µs an attempt over three replicas, against a share of 0.35 in a budget of 3. A publish of 24 MiB also allocated over 100 MB.
 
 ## Fewer messages
 

@@ -7,7 +7,6 @@ import clickledger.core.replica.Loop;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -43,29 +42,34 @@ public final class Ranking {
                 .thenCompose(ranking -> ranking);
     }
 
-    /** This thread takes pieces too, so a small plan needs no other. */
     private static CompletableFuture<AdTotals> sum(RankingPlan plan, Loop loop) {
-        Queue<RankingPlan.Piece> pieces = new ConcurrentLinkedQueue<>(plan.pieces());
-        List<CompletableFuture<AdTotals>> shares = new ArrayList<>();
-        while (plan.rows() > SHARED_ROWS
-                && shares.size() + 1 < Math.min(THREADS, plan.pieces().size())) {
-            shares.add(loop.query(() -> take(pieces, new AdTotals())));
-        }
         Ranking base = plan.base();
-        CompletableFuture<AdTotals> sum = CompletableFuture.completedFuture(
-                take(pieces, base == null ? new AdTotals() : new AdTotals(base.totals)));
-        for (CompletableFuture<AdTotals> share : shares) {
-            sum = sum.thenCombine(share, AdTotals::addAll);
+        AdTotals start = base == null ? new AdTotals() : new AdTotals(base.totals);
+        if (plan.rows() <= SHARED_ROWS) {
+            plan.pieces().forEach(piece -> piece.addTo(start));
+            start.settle();
+            return CompletableFuture.completedFuture(start.withoutEmptyAds());
+        }
+        Queue<RankingPlan.Piece> pieces = new ConcurrentLinkedQueue<>(plan.pieces());
+        CompletableFuture<AdTotals> sum = takeTurns(pieces, start, loop);
+        for (int thread = 1; thread < THREADS; thread++) {
+            sum = sum.thenCombine(takeTurns(pieces, new AdTotals(), loop), AdTotals::addAll);
         }
         return sum.thenApply(AdTotals::withoutEmptyAds);
     }
 
-    private static AdTotals take(Queue<RankingPlan.Piece> pieces, AdTotals totals) {
-        for (RankingPlan.Piece piece = pieces.poll(); piece != null; piece = pieces.poll()) {
-            piece.addTo(totals);
+    /** Queues again after each piece, so that other reads get their turn however few threads there are. */
+    private static CompletableFuture<AdTotals> takeTurns(Queue<RankingPlan.Piece> pieces, AdTotals totals, Loop loop) {
+        RankingPlan.Piece piece = pieces.poll();
+        if (piece == null) {
+            totals.settle();
+            return CompletableFuture.completedFuture(totals);
         }
-        totals.settle();
-        return totals;
+        return loop.query(() -> {
+                    piece.addTo(totals);
+                    return takeTurns(pieces, totals, loop);
+                })
+                .thenCompose(rest -> rest);
     }
 
     public Selection selection() {

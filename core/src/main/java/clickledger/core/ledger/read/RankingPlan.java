@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows a rough count of the rows that the pieces read
  */
 record RankingPlan(@Nullable Ranking base, List<Piece> pieces, long rows) {
-    /** A piece of about this size takes a millisecond or two, so that several threads can share a large run. */
+    /** A piece of about this size takes a few milliseconds, so that several threads can share a large run. */
     private static final long PIECE_ROWS = 100_000;
 
     /** Some entries of one run, to be added (1) or taken away (-1). */

@@ -23,8 +23,8 @@ final class PublishPace {
     /** About 30,000 deltas a second. */
     private static final long PEAK_BYTES_PER_MS = 450;
 
-    /** Below about 4,000 deltas a second there is little to coalesce. */
-    private static final long QUIET_BYTES_PER_MS = 60;
+    /** Below about 8,000 deltas a second there is little to coalesce. */
+    private static final long QUIET_BYTES_PER_MS = 120;
 
     private static final long STORM_DELTAS = 100_000;
 

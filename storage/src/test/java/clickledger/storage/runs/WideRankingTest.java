@@ -1,0 +1,100 @@
+package clickledger.storage.runs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.ledger.CountReads.AdTotal;
+import clickledger.core.ledger.CountReads.ReadTopAds;
+import clickledger.core.ledger.CountReads.TopAds;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.DeltaRows;
+import clickledger.core.ledger.Page;
+import clickledger.core.ledger.TimeRange;
+import clickledger.core.ledger.shard.LedgerLimits;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Top ads of an advertiser with so many rows that threads share them, and that a new range starts from an old one. */
+class WideRankingTest {
+    private static final long START_MS = Instant.parse("2027-01-05T18:00:00Z").toEpochMilli();
+    private static final int MINUTES = 720;
+    private static final int FIRST_MINUTE = (int) (START_MS / 60_000) - MINUTES;
+    private static final int PUBLISHES = 4;
+
+    private final TestShard shard = new TestShard(TestShard.spec("UTC", START_MS, 1, true), LedgerLimits.DEFAULT);
+    private final List<List<Delta>> published = new ArrayList<>();
+
+    @BeforeEach
+    void fill() {
+        Random random = new Random(1);
+        for (int publish = 1; publish <= PUBLISHES; publish++) {
+            // A few costs make sums pass 64 bits, so that taking them away again must borrow.
+            List<Delta> deltas = Stream.generate(() -> new Delta(
+                            17,
+                            1 + random.nextInt(120_000),
+                            FIRST_MINUTE + random.nextInt(MINUTES),
+                            shard.spec().firstPeriod(),
+                            DeltaRows.LATE,
+                            1,
+                            random.nextInt(10) == 0 ? Long.MAX_VALUE : random.nextInt(1000)))
+                    .limit(160_000)
+                    .toList();
+            shard.deliver(0, new DeltaBatch(publish, START_MS + publish, publish, Delta.pack(deltas)));
+            published.add(deltas);
+        }
+        shard.loop().run(0);
+    }
+
+    @Test
+    void everyRangeAndWatermarkIsRankedExactly() {
+        check(0, MINUTES, PUBLISHES);
+        check(67, MINUTES, PUBLISHES);
+        check(60, MINUTES - 13, PUBLISHES - 1);
+        check(5, MINUTES + 60, PUBLISHES);
+        check(300, 310, 1);
+    }
+
+    @Test
+    void anotherReadIsAnsweredWhileALargeRankingIsMade() {
+        CompletableFuture<?> ranked = shard.replica().handle(new ReadTopAds(17, TimeRange.ALL, null, Page.first(1)));
+        CompletableFuture<Boolean> rankedFirst = shard.replica()
+                .handle(new CountReads.ReadCounts(17, 1L, TimeRange.ALL, CountReads.Step.DAY, null, Page.first(1)))
+                .thenApply(_ -> ranked.isDone());
+
+        assertThat(shard.await(rankedFirst)).isFalse();
+        assertThat(((TopAds) shard.await(ranked)).ads()).hasSize(1);
+    }
+
+    private void check(int from, int end, int publishes) {
+        Map<Long, Amounts> sums = new TreeMap<>();
+        published.stream()
+                .limit(publishes)
+                .flatMap(List::stream)
+                .filter(delta -> delta.minute() >= FIRST_MINUTE + from && delta.minute() < FIRST_MINUTE + end)
+                .forEach(delta -> sums.merge(
+                        delta.adId(), new Amounts(1, 0, BigInteger.valueOf(delta.costMicros())), Amounts::plus));
+        List<AdTotal> expected = sums.entrySet().stream()
+                .map(ad -> new AdTotal(ad.getKey(), ad.getValue()))
+                .sorted(Comparator.comparing(ad -> ad.total().costMicros().negate()))
+                .toList();
+        TimeRange range = new TimeRange((FIRST_MINUTE + from) * 60_000L, (FIRST_MINUTE + end) * 60_000L);
+
+        assertThat(Pages.all(
+                        50_000,
+                        page -> shard.call(new ReadTopAds(17, range, START_MS + publishes, page)),
+                        TopAds::ads,
+                        TopAds::nextCursor))
+                .isEqualTo(expected);
+    }
+}
