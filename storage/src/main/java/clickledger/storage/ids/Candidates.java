@@ -30,6 +30,10 @@ final class Candidates {
         starts[hash + 1] = segments.size();
     }
 
+    int total() {
+        return segments.size();
+    }
+
     int count(int hash) {
         return starts[hash + 1] - starts[hash];
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * size is fixed. Once it is spilled to a file it can only be searched.
  */
 final class CuckooTable {
-    /** Freeing shared memory pauses every thread, so small tables are left to the garbage collector. */
+    /** Tables up to this size are left to the garbage collector. */
     private static final int MAX_COLLECTED_BYTES = 64 * 1024;
 
     private static final int COPY_BYTES = 16 * 1024;
@@ -23,7 +23,6 @@ final class CuckooTable {
     private final int depth;
     private final int lines;
     private final int groupBits;
-    private @Nullable Arena arena;
     private MemorySegment memory;
 
     /** How many entries each line has. They lie apart, so that adding an entry never waits for a line to be fetched. */
@@ -38,7 +37,6 @@ final class CuckooTable {
     private int size;
 
     /** For the hashes of a range of that depth, and for segments from {@code firstSegment} on. */
-    @SuppressWarnings("MustBeClosedChecker") // free() closes the arena.
     CuckooTable(int depth, int lines, int groupBits, long firstSegment) {
         this.depth = depth;
         this.lines = lines;
@@ -46,8 +44,9 @@ final class CuckooTable {
         this.firstSegment = firstSegment;
         counts = new byte[lines];
         long bytes = (long) lines * Line.BYTES;
-        arena = bytes > MAX_COLLECTED_BYTES ? Arena.ofShared() : null;
-        memory = (arena == null ? Arena.ofAuto() : arena).allocate(bytes, Line.BYTES);
+        memory = bytes > MAX_COLLECTED_BYTES
+                ? Malloc.zeroed(bytes, Line.BYTES)
+                : Arena.ofAuto().allocate(bytes, Line.BYTES);
     }
 
     void locate(long hash, Prefetch into, int index) {
@@ -191,11 +190,12 @@ final class CuckooTable {
         }
     }
 
+    /** No other thread may be using the table. */
     void free() {
-        if (arena != null) {
-            arena.close();
-            arena = null;
+        if (memory.byteSize() > MAX_COLLECTED_BYTES) {
+            Malloc.free(memory);
         }
+        memory = MemorySegment.NULL;
     }
 
     int size() {

@@ -64,6 +64,7 @@ final class EntryLookup implements IdIndex.Lookup {
             }
             touched = latest.touch(hashes, 0, rows.size());
             finder.prepare(hashes, rows.size());
+            finder.readFiles(rows);
             for (int row = 0; row < rows.size(); row++) {
                 if (ClickRules.validity(rows.eventTimeMs(row), stampMs) == ItemStatus.ACCEPTED) {
                     lookUp(row, first + row);

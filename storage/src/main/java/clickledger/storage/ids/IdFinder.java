@@ -5,7 +5,9 @@ import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +19,18 @@ final class IdFinder {
     /** An id's latest valid attempt. */
     record Latest(long segment, int row, boolean withinHorizon) {}
 
+    private static final int UNREAD = RowTable.NO_ROW - 1;
+
+    /** Fewer reads than this are not worth waking other threads. */
+    private static final int MIN_SHARED_READS = 16;
+
     private final Segments segments;
     private final FingerprintTable table;
     private final Candidates candidates = new Candidates(AttemptColumns.CAPACITY);
+
+    /** For each place that {@link #readFiles} read: its row in its newest candidate. */
+    private final int[] filedRows = new int[AttemptColumns.CAPACITY];
+
     private long[] hashes = {};
     private long firstUntabled;
 
@@ -33,11 +44,30 @@ final class IdFinder {
         hashes = batch;
         firstUntabled = Math.max(table.end(), segments.firstLive());
         table.search(hashes, count, candidates);
+        Arrays.fill(filedRows, 0, count, UNREAD);
         for (long number = firstUntabled; number <= segments.open().number(); number++) {
             SegmentBuffer inMemory = segments.buffer(number);
             if (inMemory != null) {
                 inMemory.touch(hashes, count);
             }
+        }
+    }
+
+    /** If many of the prepared attempts need files, as when a sender replays old clicks, reads them on all cores. */
+    void readFiles(AttemptColumns rows) {
+        if (candidates.total() < MIN_SHARED_READS) {
+            return;
+        }
+        int[] places = IntStream.range(0, rows.size())
+                .filter(place -> candidates.count(place) > 0 && isFiled(candidates.segment(place, 0)))
+                .filter(place ->
+                        segments.open().latestRow(hashes[place], rows.array(), rows.start(place)) == RowTable.NO_ROW)
+                .toArray();
+        if (places.length >= MIN_SHARED_READS) {
+            Arrays.stream(places)
+                    .parallel()
+                    .forEach(place -> filedRows[place] = segments.get(candidates.segment(place, 0))
+                            .latestRow(hashes[place], rows.array(), rows.start(place)));
         }
     }
 
@@ -75,7 +105,7 @@ final class IdFinder {
         table.search(new long[] {hash}, 1, candidates);
         for (int i = 0; i < candidates.count(0); i++) {
             long number = candidates.segment(0, i);
-            if (number >= segments.firstLive() && segments.buffer(number) == null) {
+            if (isFiled(number)) {
                 action.accept(segments.get(number));
             }
         }
@@ -89,27 +119,32 @@ final class IdFinder {
         }
         Latest found = null;
         for (long number = open.number() - 1; number >= firstUntabled && found == null; number--) {
-            found = latestIn(number, hashes[place], id, idOffset, stampMs);
+            found = latestIn(number, segments.get(number).latestRow(hashes[place], id, idOffset), stampMs);
         }
         for (int i = 0; i < candidates.count(place) && found == null; i++) {
             long number = candidates.segment(place, i);
             if (number > afterSegment && number >= segments.firstLive() && number < firstUntabled) {
-                found = latestIn(number, hashes[place], id, idOffset, stampMs);
+                boolean read = i == 0 && filedRows[place] != UNREAD;
+                row = read ? filedRows[place] : segments.get(number).latestRow(hashes[place], id, idOffset);
+                found = latestIn(number, row, stampMs);
             }
         }
         return found;
     }
 
-    private @Nullable Latest latestIn(long number, long hash, byte[] id, int idOffset, long stampMs) {
-        Segment segment = segments.get(number);
-        int row = segment.latestRow(hash, id, idOffset);
+    private @Nullable Latest latestIn(long number, int row, long stampMs) {
         if (row == RowTable.NO_ROW) {
             return null;
         }
+        Segment segment = segments.get(number);
         // Only the oldest live segment lies across the horizon, so a row's own stamp is seldom read.
         boolean within = isWithinHorizon(segment.info().firstStampMs(), stampMs)
                 || isWithinHorizon(segment.stampAt(row), stampMs);
         return new Latest(number, row, within);
+    }
+
+    private boolean isFiled(long number) {
+        return number >= segments.firstLive() && segments.buffer(number) == null;
     }
 
     private static boolean isWithinHorizon(long attemptMs, long stampMs) {

@@ -75,7 +75,7 @@ final class Segment implements RawSegment {
         return buffer;
     }
 
-    /** The row of the id's latest valid attempt here, or {@link RowTable#NO_ROW}. On the loop only. */
+    /** The row of the id's latest valid attempt here, or {@link RowTable#NO_ROW}. While in memory, on the loop only. */
     int latestRow(long hash, byte[] id, int idOffset) {
         SegmentBuffer inMemory = buffer;
         if (inMemory != null) {

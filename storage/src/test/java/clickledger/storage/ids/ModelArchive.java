@@ -16,10 +16,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** An archive on the heap, filled through {@link RawSegment} as the real one is. */
 final class ModelArchive implements ArchivedRows {
-    int reads;
+    final AtomicInteger reads = new AtomicInteger();
 
     private final Map<Long, Content> segments = new HashMap<>();
 
@@ -58,7 +59,7 @@ final class ModelArchive implements ArchivedRows {
 
     @Override
     public Reader open(long segment) {
-        reads++;
+        reads.incrementAndGet();
         if (!holds(segment)) {
             throw new DamagedFileException("archive segment " + segment, "it is missing");
         }

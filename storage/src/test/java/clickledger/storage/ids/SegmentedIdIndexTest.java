@@ -158,8 +158,8 @@ class SegmentedIdIndexTest {
                 assertEquals(checked.checkpoint().files(), followers.files());
                 assertTrue(follower.index.memoryBytes() < checked.index.memoryBytes());
             }
-            assertEquals(0, follower.archive.reads);
-            assertTrue(checked.archive.reads > 0);
+            assertEquals(0, follower.archive.reads.get());
+            assertTrue(checked.archive.reads.get() > 0);
         }
     }
 
