@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class Link {
     private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final long MAX_UNSENT_BYTES = 128 << 20;
+    /** Decoding this much, and then making JSON of it, would hold up the clicks and votes that share the thread. */
+    private static final int LONG_ANSWER_BYTES = 32 << 10;
 
     private final EventLoop loop;
     private final Hello hello;
@@ -178,15 +181,28 @@ final class Link {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-            Object message = frame.message();
             Call call = end(frame.callId());
             if (call == null) {
                 return;
             }
-            if (message instanceof Refused refused) {
-                call.answer.completeExceptionally(new Refusal(refused.code(), refused.message()));
+            if (frame.head().length < LONG_ANSWER_BYTES) {
+                complete(call.answer, frame);
             } else {
-                call.answer.complete(message);
+                ForkJoinPool.commonPool().execute(() -> complete(call.answer, frame));
+            }
+        }
+
+        private void complete(CompletableFuture<Object> answer, Frame frame) {
+            Object message;
+            try {
+                message = frame.message();
+            } catch (RuntimeException e) {
+                message = new Refused(Refusal.Code.UNKNOWN, "node " + hello.toNode() + "'s answer is unreadable: " + e);
+            }
+            if (message instanceof Refused refused) {
+                answer.completeExceptionally(new Refusal(refused.code(), refused.message()));
+            } else {
+                answer.complete(message);
             }
         }
 

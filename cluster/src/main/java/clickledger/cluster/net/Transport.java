@@ -3,7 +3,7 @@ package clickledger.cluster.net;
 import clickledger.core.replica.Request;
 import java.util.concurrent.CompletableFuture;
 
-/** Carries requests between the nodes of one cluster. Futures complete on network threads, which must not block. */
+/** Carries requests between the nodes of one cluster. Futures complete on shared threads, which must not block. */
 public interface Transport {
     /** Answers one type of request. It is called on a network thread, in the order of arrival on a lane. */
     interface Handler<Q, R> {

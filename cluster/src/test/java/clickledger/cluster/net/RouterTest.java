@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -33,6 +34,10 @@ class RouterTest {
     record Ask() implements Request<Answer> {}
 
     record Answer(int node) {}
+
+    record ReadPage() implements Request<Page> {}
+
+    record Page(List<Answer> rows) {}
 
     @BeforeEach
     void start() throws IOException {
@@ -86,6 +91,20 @@ class RouterTest {
         try (PeerTransport stranger = new PeerTransport(1, "other", new Directory(members), null)) {
             assertThat(refusal(stranger.call(2, new Ask(), PATIENT_MS))).isEqualTo(Refusal.Code.UNKNOWN);
         }
+    }
+
+    @Test
+    void workOnALongAnswerDoesNotHoldUpOthers() {
+        CompletableFuture<Page> page = new CompletableFuture<>();
+        nodes.get(1).transport.serve(ReadPage.class, (_, _) -> page);
+        nodes.get(1).transport.serve(Ask.class, (_, _) -> CompletableFuture.completedFuture(new Answer(2)));
+        Router router = nodes.getFirst().router;
+        var meanwhile = router.callNode(2, new ReadPage(), PATIENT_MS)
+                .thenApply(_ -> router.callNode(2, new Ask(), PATIENT_MS).join());
+
+        page.complete(new Page(Collections.nCopies(10_000, new Answer(2))));
+
+        assertThat(meanwhile).succeedsWithin(Duration.ofMillis(PATIENT_MS)).isEqualTo(new Answer(2));
     }
 
     private static Refusal.Code refusal(CompletableFuture<?> answer) {
