@@ -119,9 +119,7 @@ final class Backup {
         ShardSource source = new ShardSource(client, shard);
         Checkpoint checkpoint = source.awaitCheckpoint(source.requestCheckpoint());
         taken.put(shard, checkpoint);
-        return copyFiles(shard, checkpoint, false).stream()
-                .findFirst()
-                .map(lacking -> "no replica of " + shard + " gives " + lacking.name());
+        return copyFiles(shard, checkpoint, false).stream().findFirst();
     }
 
     private static <R> List<R> forEach(List<ShardId> shards, Function<ShardId, R> work) {
@@ -134,30 +132,34 @@ final class Backup {
         client.postRepeatable("/v1/backup/hold", Map.of("seconds", seconds));
     }
 
-    /** Returns the files that it could not get. */
-    private List<FileRef> copyFiles(ShardId shard, Checkpoint checkpoint, boolean recheck) {
+    /** Says what it could not get, and why. */
+    private List<String> copyFiles(ShardId shard, Checkpoint checkpoint, boolean recheck) {
         ShardSource source = new ShardSource(client, shard);
         try (BackedUpFiles files = folder.files(shard)) {
-            List<FileRef> lacking = copy(source, checkpoint.files(), files, recheck);
+            List<String> lacking = copy(source, checkpoint.files(), files, recheck);
             return lacking.isEmpty() ? copy(source, files.namedBy(checkpoint.files()), files, recheck) : lacking;
         }
     }
 
-    private List<FileRef> copy(ShardSource source, List<FileRef> wanted, BackedUpFiles files, boolean recheck) {
+    private List<String> copy(ShardSource source, List<FileRef> wanted, BackedUpFiles files, boolean recheck) {
         return wanted.stream()
                 .filter(file -> !files.has(file, recheck))
-                .filter(file -> source.nodes().stream().noneMatch(node -> tryCopy(source, node, file, files)))
+                .flatMap(file -> copyFromAnyReplica(source, file, files).stream())
                 .toList();
     }
 
-    private boolean tryCopy(ShardSource source, int node, FileRef file, BackedUpFiles files) {
-        try {
-            files.add(file, out -> source.download(node, file, out));
-            copiedFiles.increment();
-            copiedBytes.add(file.sizeBytes());
-            return true;
-        } catch (IOException | DamagedFileException _) {
-            return false;
+    private Optional<String> copyFromAnyReplica(ShardSource source, FileRef file, BackedUpFiles files) {
+        String reason = "none is up";
+        for (int node : source.nodes()) {
+            try {
+                files.add(file, out -> source.download(node, file, out));
+                copiedFiles.increment();
+                copiedBytes.add(file.sizeBytes());
+                return Optional.empty();
+            } catch (IOException | DamagedFileException e) {
+                reason = String.valueOf(e.getMessage());
+            }
         }
+        return Optional.of("no replica of " + source.shard() + " gives " + file.name() + ": " + reason);
     }
 }

@@ -37,7 +37,10 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, IntCons
                         askedBytes < file.sizeBytes() && inFlight.size() < CHUNKS_IN_FLIGHT;
                         askedBytes += FileSource.CHUNK_BYTES) {
                     inFlight.add(services.transport()
-                            .call(node, new FileSource.ReadChunk(shard, file, askedBytes), TIMEOUT_MS));
+                            .call(
+                                    node,
+                                    new FileSource.ReadChunk(shard, file, askedBytes, FileSource.CHUNK_BYTES),
+                                    TIMEOUT_MS));
                 }
                 byte[] bytes = inFlight.removeFirst().join().bytes();
                 crc.update(bytes);

@@ -27,7 +27,7 @@ final class FileSource {
         }
     }
 
-    record ReadChunk(ShardId shard, FileRef file, long offset) implements Request<Chunk> {
+    record ReadChunk(ShardId shard, FileRef file, long offset, int maxBytes) implements Request<Chunk> {
         @Override
         public Lane lane() {
             return Lane.BULK;
@@ -77,7 +77,7 @@ final class FileSource {
             if (file.length() != read.file().sizeBytes()) {
                 throw new IOException("it has " + file.length() + " bytes");
             }
-            byte[] bytes = new byte[Math.clamp(file.length() - read.offset(), 0, CHUNK_BYTES)];
+            byte[] bytes = new byte[Math.clamp(file.length() - read.offset(), 0, read.maxBytes())];
             file.seek(read.offset());
             file.readFully(bytes);
             return new Chunk(bytes);

@@ -8,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads one node's stored checkpoint and files of a shard, as a replica that catches up does. */
 public record RemoteReplica(Shards shards, ShardId shard, int node) {
-    public static final int PIECE_BYTES = FileSource.CHUNK_BYTES;
+    /** Part of the HTTP API, where pieces are numbered. */
+    public static final int PIECE_BYTES = 1 << 20;
 
     private static final long TIMEOUT_MS = 4000;
 
@@ -21,7 +22,9 @@ public record RemoteReplica(Shards shards, ShardId shard, int node) {
     /** Unchecked. Fails with {@code NOT_FOUND} if the node has no file of that name and size. */
     public CompletableFuture<byte[]> piece(String name, long sizeBytes, long offset) {
         return shards.callNode(
-                        node, new FileSource.ReadChunk(shard, new FileRef(name, sizeBytes, 0), offset), TIMEOUT_MS)
+                        node,
+                        new FileSource.ReadChunk(shard, new FileRef(name, sizeBytes, 0), offset, PIECE_BYTES),
+                        TIMEOUT_MS)
                 .thenApply(FileSource.Chunk::bytes);
     }
 }
