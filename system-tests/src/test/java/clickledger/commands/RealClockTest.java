@@ -98,6 +98,18 @@ class RealClockTest {
     }
 
     @Test
+    void theViralScenarioReportsEachLedgerShard() {
+        Command run = clickledger(
+                        "bench --seed 6 --scenario viral-ad --warm-up 0s --scale 0.0002 --rate 1000 --duration 16s --dir",
+                        cluster.directory())
+                .succeeded();
+
+        assertThat(run.out())
+                .contains("shards, hot: the busiest ledger shard did")
+                .containsPattern("ledger-2 +\\d+ KB/s of deltas +lag up to +[\\d,]+ ms +checkpoints up to");
+    }
+
+    @Test
     void theDocumentedCurlCommandIsAccepted(@TempDir Path directory) throws Exception {
         assertThat(runExample("sh", directory.resolve("send.sh"), "sh")).containsPattern("\"accepted\": ?1");
     }

@@ -37,6 +37,18 @@ class TrafficTest {
     private record Attempt(long dueMs, String id, long advertiser, long ad, long eventTimeMs, long costMicros) {}
 
     @Test
+    void aHistoryFillsEachOfTheLast23HoursAndNothingIsTooOld() {
+        Schedule schedule = new Schedule(Scenario.history(23_000, 1000, 1, Mix.LANTERNFIELD));
+        Traffic traffic = new Traffic(1, START_MS, Population.atScale(0.1, 1), schedule, List.of(0L));
+
+        Map<Long, Long> byAgeInHours = attempts(traffic, Format.DEFAULT).stream()
+                .collect(groupingBy(attempt -> Math.max(0, START_MS - attempt.eventTimeMs) / HOUR_MS, counting()));
+
+        assertThat(byAgeInHours).hasSize(23).containsKeys(0L, 22L);
+        assertThat(byAgeInHours.values()).allMatch(count -> count > 900 && count < 1200);
+    }
+
+    @Test
     void sharesAreTheStatedOnes() {
         Traffic traffic = traffic(1, Scenario.STEADY, 5, DAY, Mix.LANTERNFIELD);
         List<Attempt> attempts = attempts(traffic, Format.DEFAULT);
