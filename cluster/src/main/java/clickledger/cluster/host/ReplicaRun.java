@@ -151,7 +151,7 @@ final class ReplicaRun implements RaftOwner {
 
     /** Returns once nothing of this run touches the folder any more. */
     void close() throws IOException {
-        loop.stop();
+        end(new Ending.Closed());
         services.peers().announce();
         Refusal stopped = new Refusal(Refusal.Code.UNKNOWN, shard + " stopped on node " + services.self());
         openRequests.values().forEach(answer -> answer.completeExceptionally(stopped));

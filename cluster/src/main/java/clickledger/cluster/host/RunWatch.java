@@ -5,6 +5,7 @@ import clickledger.cluster.net.Elapsed;
 import clickledger.cluster.raft.Leadership;
 import clickledger.cluster.raft.RaftMember;
 import clickledger.cluster.raft.Voters;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ final class RunWatch {
     private final LongSupplier invitedMs;
     private CompletableFuture<Boolean> transfer = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> application = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> trimming = CompletableFuture.completedFuture(null);
     private boolean caughtUp;
     private long targetIndex = -1;
     private long stalledMs = Elapsed.nowMs() - UNFIT_AFTER_STALL_MS;
@@ -160,13 +162,21 @@ final class RunWatch {
         return run.isServing() ? null : "it is still catching up";
     }
 
-    private void trimLog() throws IOException {
+    /** On another thread, or a slow disk would delay the very check that finds it. */
+    private void trimLog() {
         Manifest manifest = run.folder.manifest();
-        if (manifest != null) {
-            long mostBytes =
-                    services.space().isLow() ? 0 : services.config().settings().get(Setting.LOG_KEEP);
-            boolean awaited = leadership.isAwaited(manifest.index());
-            member.trim(manifest.base(), awaited ? mostBytes : Math.min(mostBytes, KEEP_LOG_BYTES));
+        if (manifest == null || !trimming.isDone()) {
+            return;
+        }
+        long mostBytes =
+                services.space().isLow() ? 0 : services.config().settings().get(Setting.LOG_KEEP);
+        long keepBytes = leadership.isAwaited(manifest.index()) ? mostBytes : Math.min(mostBytes, KEEP_LOG_BYTES);
+        if (member.canTrim(manifest.index(), keepBytes)) {
+            trimming = run.loop.blocking(() -> {
+                member.trim(manifest.base(), keepBytes);
+                return Done.DONE;
+            });
+            run.loop.orStop(trimming);
         }
     }
 }

@@ -32,6 +32,9 @@ final class DirectLead {
 
     /** Says whether it added the entry. What was decided in one term must not be logged in another. */
     boolean append(long term, StateMachineLogEntryProto data) {
+        if (!isSettled()) {
+            return false;
+        }
         RaftLog log = division.getRaftLog();
         synchronized (division) {
             if (!isSettled()
@@ -52,6 +55,9 @@ final class DirectLead {
 
     /** Commits what a majority has synced. Gives false if that is Ratis's to do, because more may follow from it. */
     boolean commit() {
+        if (!isSettled()) {
+            return false;
+        }
         RaftLog log = division.getRaftLog();
         synchronized (division) {
             Voters quorum = voters.get();
@@ -73,6 +79,7 @@ final class DirectLead {
         return handOver.get().whenComplete((_, _) -> handOvers.decrementAndGet());
     }
 
+    /** Also asked before taking the lock, which a deposed leader holds while it stores the new term. */
     private boolean isSettled() {
         DivisionInfo info = division.getInfo();
         return info.isAlive() && info.isLeader() && handOvers.get() == 0;

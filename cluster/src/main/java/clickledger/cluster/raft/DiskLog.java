@@ -149,6 +149,10 @@ final class DiskLog implements AutoCloseable {
         return load(run);
     }
 
+    synchronized boolean canTrim(long index, long keepBytes) {
+        return trimmableEnd(index, keepBytes) > firstIndex;
+    }
+
     /** Deletes whole segments that end at or before {@code index}, but keeps the newest {@code keepBytes} of closed ones. */
     void trim(long index, long keepBytes) throws IOException {
         List<Segment> dropped;

@@ -126,6 +126,9 @@ final class RaftInbox implements AutoCloseable {
     /** A bare heartbeat has Ratis take the sender's term and become its follower, unless that term is over. */
     private CompletableFuture<byte[]> followAndStore(RaftCall call, AppendEntriesRequestProto request)
             throws IOException {
+        if (!division.getInfo().isAlive()) {
+            throw unavailable("is closed");
+        }
         CompletableFuture<AppendEntriesReplyProto> greeted = ratis().appendEntriesAsync(request.toBuilder()
                 .clearEntries()
                 .clearPreviousLog()

@@ -212,6 +212,10 @@ public final class RaftMember implements AutoCloseable {
                 : new LogEntry.Data(entry.getTerm(), whole, own ? Fragments.proposalId(data.getCallId()) : -1);
     }
 
+    public boolean canTrim(long checkpointIndex, long keepBytes) {
+        return entries.canTrim(checkpointIndex, keepBytes);
+    }
+
     /** Drops log segments that a durable checkpoint covers, but keeps about {@code keepBytes} for slow followers. */
     public void trim(LogBase base, long keepBytes) throws IOException {
         hooks.checkpointed(base);
