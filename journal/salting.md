@@ -51,3 +51,22 @@ The wrong guess was that `none` would make the home shard lag at this rate. It d
 sorts rows off its loop. What salting buys at three nodes is CPU and balance. The need grows with the cluster, since the home shard's part
 of the viral ad doesn't shrink. We did not find the rate at which the lags part, because the shared machine gave out first, and we
 did not time the ledger's checkpoints by mode.
+
+## Raising the rate
+
+`bench --scenario viral-ad --rate 2000000 --warm-up 32s --duration 60s`, with and without `--set salting=none`: three nodes on 10 cores, one run each, both exact
+and sustained. The figures are those of the two hot phases, in which the viral ad has 800,000 attempts a second.
+
+| | `none` | `hot` |
+|---|---|---|
+| MB/s of deltas to the home shard | 15.7 | 4.0 to 4.2 |
+| The busiest ledger shard over the mean | 1.79 | 1.02 |
+| The same in the cold phases, where the head of the Zipf curve is still unsalted | 1.25 | 1.02 |
+| The busiest click shard over the mean | 1.01 | 1.01 |
+| The home shard's greatest lag | 8.0 s | 9.1 s |
+| Its longest checkpoint, with the publish before it | 467 ms | 445 ms |
+| CPU an attempt, over all phases | 4.35 µs | 4.02 µs |
+
+Load and CPU part at every rate. **Lag and checkpoint time don't part at any rate that this machine reaches**, and the unsalted home shard is even fresher, because it fills its 64 MiB of pending
+deltas and publishes early. A checkpoint holds entries and not clicks, and the viral ad makes the same few entries either way. `LedgerBenchmark` gives 118 ns a row for the unsalted home shard's traffic, so its one
+publishing thread would fall behind at about 8 million rows a second. By extrapolation that is a cluster taking 14 million attempts a second, if the leader's network allows it.

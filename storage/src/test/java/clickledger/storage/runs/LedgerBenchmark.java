@@ -50,7 +50,10 @@ public final class LedgerBenchmark {
         SKEWED,
         FLAT,
         HUGE_IDS,
-        ONE_WIDE_ADVERTISER
+        ONE_WIDE_ADVERTISER,
+
+        /** The viral ad's home shard of three, without salting. */
+        UNSALTED_VIRAL_AD
     }
 
     private LedgerBenchmark(FileStore files) {
@@ -109,9 +112,7 @@ public final class LedgerBenchmark {
     }
 
     private void appendRow(ByteWriter rows, Traffic traffic, int uncut) {
-        long rank = traffic == Traffic.SKEWED || traffic == Traffic.ONE_WIDE_ADVERTISER
-                ? zipf(ADS)
-                : 1 + random.nextInt(ADS);
+        long rank = traffic != Traffic.FLAT && traffic != Traffic.HUGE_IDS ? zipf(ADS) : 1 + random.nextInt(ADS);
         long advertiserId = advertiserOf(rank);
         long adId = adOf(rank);
         boolean late = random.nextInt(20) == 0;
@@ -125,6 +126,9 @@ public final class LedgerBenchmark {
             advertiserId = VIRAL;
             adId = 1;
             late = true;
+        } else if (traffic == Traffic.UNSALTED_VIRAL_AD && random.nextInt(3) > 0) {
+            advertiserId = VIRAL;
+            adId = 1;
         }
         int minute = (int) ((nowMs - 1 - (late ? random.nextLong(6 * HOUR_MS) : 0)) / 60_000);
         int kind = late ? DeltaRows.LATE : DeltaRows.ON_TIME;
