@@ -1,10 +1,13 @@
 package clickledger.architecture;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameStartingWith;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import clickledger.core.replica.ShardId;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -96,8 +99,12 @@ class LayeringTest {
     }
 
     @Test
-    void thePackagesOfStorageHaveNoCycles() {
-        slices().matching("clickledger.storage.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    void thePackagesOfAModuleHaveNoCycles() {
+        slices().matching("clickledger.(*).(*)..")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(resideInAPackage("..core.model"), nameStartingWith(ShardId.class.getName()))
+                .check(PRODUCT);
     }
 
     private static GivenClassesConjunction deterministicClasses() {

@@ -7,11 +7,11 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.archive.ReadManifest;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.ids.ClickFilter;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;

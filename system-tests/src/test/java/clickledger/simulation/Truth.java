@@ -1,9 +1,9 @@
 package clickledger.simulation;
 
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.testkit.CountingModel;
 import clickledger.testkit.CountingModel.Change;

@@ -1,8 +1,8 @@
 package clickledger.testkit;
 
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -7,6 +7,8 @@ import clickledger.cluster.identity.DiskIdentity;
 import clickledger.cluster.identity.Mark;
 import clickledger.cluster.identity.PeerId;
 import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.ReplicaHost;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Transport;
 import clickledger.cluster.raft.RaftNetwork;
 import clickledger.core.replica.Done;

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.net.Elapsed;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;

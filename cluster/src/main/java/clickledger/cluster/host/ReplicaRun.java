@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.identity.Mark;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.raft.RaftMember;
 import clickledger.cluster.raft.RaftOwner;
 import clickledger.core.io.DamagedFileException;

@@ -1,7 +1,7 @@
 package clickledger.cluster.members;
 
-import clickledger.core.control.Concern;
-import clickledger.core.control.ControlContext;
+import clickledger.core.concern.Concern;
+import clickledger.core.concern.ControlContext;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;

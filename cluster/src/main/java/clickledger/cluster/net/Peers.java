@@ -1,7 +1,6 @@
 package clickledger.cluster.net;
 
 import clickledger.cluster.config.Member;
-import clickledger.cluster.host.ReplicaReport;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;

@@ -1,6 +1,5 @@
 package clickledger.cluster.net;
 
-import clickledger.cluster.host.ReplicaHost;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;

@@ -10,6 +10,7 @@ import clickledger.cluster.config.Settings;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Router;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.Refusal;

@@ -3,8 +3,6 @@ package clickledger.cluster.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.Member;
-import clickledger.cluster.host.ReplicaHost;
-import clickledger.cluster.host.ReplicaReport;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;

@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.ItemStatus;
 import java.util.function.IntPredicate;
 
 /** Gives an entry's attempts their statuses, a run at a time. As a predicate it tells the latest run's clicks. */

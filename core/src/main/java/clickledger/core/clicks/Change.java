@@ -3,6 +3,7 @@ package clickledger.core.clicks;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.model.Attempt;
+import clickledger.core.verdicts.AnsweredVerdict;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public record Change(
         int billingPeriod,
         Attempt click,
         long clickStampMs,
-        ClickStory.@Nullable StoredVerdict verdict) {
+        @Nullable AnsweredVerdict verdict) {
 
     /** What happened to the click. */
     public enum Kind {

@@ -1,5 +1,7 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.ItemStatus;
+
 /** The time limits in the rules of counting. Every limit includes its border. */
 public final class ClickRules {
     public static final long WINDOW_MS = 60_000;

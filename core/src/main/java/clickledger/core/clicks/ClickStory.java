@@ -1,7 +1,8 @@
 package clickledger.core.clicks;
 
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.verdicts.AnsweredVerdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,19 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClickStory(
         List<StoredAttempt> attempts,
-        List<StoredVerdict> verdicts,
+        List<AnsweredVerdict> verdicts,
         @Nullable Click click) {
 
     /** An attempt and the answer that it got. */
     public record StoredAttempt(Attempt attempt, long stampMs, long position, ItemStatus status) {}
-
-    /** A verdict and the answer that it got. {@code foundMs} is the event time of the click that a void found at once. */
-    public record StoredVerdict(
-            Verdict verdict,
-            long stampMs,
-            long position,
-            ItemStatus status,
-            @Nullable Long foundMs) {}
 
     /** The attempt that counts, and where it was counted and billed. */
     public record Click(

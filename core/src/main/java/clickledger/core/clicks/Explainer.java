@@ -4,7 +4,6 @@ import clickledger.core.clicks.ChangeReads.Causes;
 import clickledger.core.clicks.ChangeReads.ClickChanges;
 import clickledger.core.clicks.ChangeReads.ReadCauses;
 import clickledger.core.clicks.ChangeReads.ReadChanges;
-import clickledger.core.clicks.ClickStory.StoredVerdict;
 import clickledger.core.ids.ClickFilter;
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdHistory;
@@ -19,6 +18,7 @@ import clickledger.core.ledger.Reason;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.verdicts.AnsweredVerdict;
 import clickledger.core.verdicts.VoidReplay;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,7 +40,7 @@ record Explainer(ReplicaContext context, ClickMachine machine, IdIndex ids, Stor
 
     private static final int ROWS_A_STEP = 50_000;
 
-    private record Judged(StoredAttempt click, List<StoredVerdict> verdicts) {}
+    private record Judged(StoredAttempt click, List<AnsweredVerdict> verdicts) {}
 
     /** Adds up an entry's changes, which come in order, and lists one page of them. */
     private static final class Summing {
@@ -184,7 +184,7 @@ record Explainer(ReplicaContext context, ClickMachine machine, IdIndex ids, Stor
     }
 
     private Change change(
-            Change.Kind kind, long position, long stampMs, StoredAttempt click, @Nullable StoredVerdict verdict) {
+            Change.Kind kind, long position, long stampMs, StoredAttempt click, @Nullable AnsweredVerdict verdict) {
         BillingCalendar calendar = context.spec().calendar();
         int period = Math.max(calendar.periodOf(click.attempt().eventTimeMs()), calendar.firstUncutPeriod(stampMs));
         return new Change(kind, position, stampMs, period, click.attempt(), click.stampMs(), verdict);

@@ -1,5 +1,7 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.ItemStatus;
+
 /**
  * What became of stored attempts or verdicts. They all have the same stamp.
  *

@@ -9,6 +9,7 @@ import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.verdicts.Verdicts;

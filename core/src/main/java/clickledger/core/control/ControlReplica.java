@@ -1,6 +1,9 @@
 package clickledger.core.control;
 
 import clickledger.core.backup.GapKeeper;
+import clickledger.core.concern.Concern;
+import clickledger.core.concern.ControlContext;
+import clickledger.core.concern.ControlContext.Entry;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Wire;
 import clickledger.core.periods.ClusterClock;
@@ -23,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The control shard: several {@link Concern}s that share one log and one checkpoint. */
 public final class ControlReplica implements Replica {
-    record Entry(String concern, byte[] body) {}
 
     private record Saved(int format, SortedMap<String, byte[]> concerns) {}
 

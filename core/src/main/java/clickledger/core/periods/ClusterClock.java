@@ -1,8 +1,8 @@
 package clickledger.core.periods;
 
 import clickledger.core.clicks.AdvanceClock;
-import clickledger.core.control.Concern;
-import clickledger.core.control.ControlContext;
+import clickledger.core.concern.Concern;
+import clickledger.core.concern.ControlContext;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;

@@ -2,7 +2,7 @@ package clickledger.core.periods;
 
 import static clickledger.core.replica.Futures.each;
 
-import clickledger.core.control.ControlContext;
+import clickledger.core.concern.ControlContext;
 import clickledger.core.ledger.Sealing.ClosePeriod;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.Sealing.PartitionSums;

@@ -2,10 +2,9 @@ package clickledger.core.verdicts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.clicks.ClickStory.StoredVerdict;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,7 +56,7 @@ final class HistoryCodec {
             out.writeUnsigned(key.target == null ? idle : FIRST_TARGET + clicks.indexOf(key.target));
         });
         out.writeUnsigned(history.told.size());
-        for (StoredVerdict told : history.told) {
+        for (AnsweredVerdict told : history.told) {
             out.writeUnsigned(keyNumbers.getOrDefault(told.verdict().verdictId(), 0));
             writeTold(out, told, stampMs);
         }
@@ -99,7 +98,7 @@ final class HistoryCodec {
         return history;
     }
 
-    private static void writeTold(ByteWriter out, StoredVerdict told, long stampMs) {
+    private static void writeTold(ByteWriter out, AnsweredVerdict told, long stampMs) {
         Verdict verdict = told.verdict();
         String reason = verdict.reason();
         Long eventTimeMs = verdict.eventTimeMs();
@@ -122,13 +121,13 @@ final class HistoryCodec {
         }
     }
 
-    private static StoredVerdict readTold(ByteReader in, String verdictId, String clickId, long stampMs) {
+    private static AnsweredVerdict readTold(ByteReader in, String verdictId, String clickId, long stampMs) {
         int flags = in.readByte();
         Verdict.Action action = (flags & RETRACTION) == 0 ? Verdict.Action.VOID : Verdict.Action.RETRACT;
         String reason = (flags & HAS_REASON) == 0 ? null : readText(in);
         Long eventTimeMs = (flags & HAS_EVENT_TIME) == 0 ? null : stampMs - in.readSigned();
         Verdict verdict = new Verdict(verdictId, clickId, action, reason, eventTimeMs, readText(in));
-        return new StoredVerdict(
+        return new AnsweredVerdict(
                 verdict,
                 readAge(in, stampMs),
                 in.readUnsigned(),

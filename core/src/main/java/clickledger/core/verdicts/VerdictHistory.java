@@ -3,8 +3,7 @@ package clickledger.core.verdicts;
 import static clickledger.core.clicks.ClickRules.VERDICT_REACH_MS;
 import static clickledger.core.clicks.ClickRules.VOID_WAIT_MS;
 
-import clickledger.core.clicks.ClickStory.StoredVerdict;
-import clickledger.core.clicks.ItemStatus;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -41,7 +40,7 @@ final class VerdictHistory {
     final Map<Charge, Long> standing = new LinkedHashMap<>();
 
     /** The first verdicts, for the click's story. */
-    final List<StoredVerdict> told = new ArrayList<>();
+    final List<AnsweredVerdict> told = new ArrayList<>();
 
     /** {@link #waitingSinceMs} as the store last heard it. */
     long storedWaitingSinceMs = VerdictStore.NOT_WAITING;
@@ -103,7 +102,8 @@ final class VerdictHistory {
         if (told.size() < MAX_TOLD) {
             Key key = keys.get(verdict.verdictId());
             Charge found = key != null && status == ItemStatus.ACCEPTED ? key.target : null;
-            told.add(new StoredVerdict(verdict, stampMs, position, status, found == null ? null : found.eventTimeMs()));
+            told.add(new AnsweredVerdict(
+                    verdict, stampMs, position, status, found == null ? null : found.eventTimeMs()));
         }
     }
 

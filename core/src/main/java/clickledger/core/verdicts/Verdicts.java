@@ -1,10 +1,9 @@
 package clickledger.core.verdicts;
 
-import clickledger.core.clicks.ClickStory.StoredVerdict;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies verdicts, and new clicks, to the histories in a {@link VerdictStore}. It is deterministic. */
 public final class Verdicts {
     /** The verdicts on an id, and its clicks that are void now. */
-    public record Story(List<StoredVerdict> verdicts, List<Charge> voidClicks) {}
+    public record Story(List<AnsweredVerdict> verdicts, List<Charge> voidClicks) {}
 
     private final VerdictStore store;
     private final VoidChanges changes;

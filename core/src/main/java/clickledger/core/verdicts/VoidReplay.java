@@ -1,6 +1,5 @@
 package clickledger.core.verdicts;
 
-import clickledger.core.clicks.ClickStory.StoredVerdict;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
@@ -14,15 +13,15 @@ public final class VoidReplay implements VoidChanges {
     private boolean isVoid;
 
     /** {@code position} and {@code stampMs} are the verdict's, or the click's if the verdict waited for it. */
-    public record Flip(boolean voids, StoredVerdict verdict, long position, long stampMs) {}
+    public record Flip(boolean voids, AnsweredVerdict verdict, long position, long stampMs) {}
 
     private VoidReplay(Charge click) {
         this.click = click;
     }
 
-    public static List<Flip> flips(List<StoredVerdict> verdicts, StoredAttempt click) {
+    public static List<Flip> flips(List<AnsweredVerdict> verdicts, StoredAttempt click) {
         VoidReplay replay = new VoidReplay(clickAt(click.attempt().eventTimeMs()));
-        List<StoredVerdict> before = verdicts.stream()
+        List<AnsweredVerdict> before = verdicts.stream()
                 .filter(stored -> stored.position() < click.position())
                 .toList();
         before.forEach(replay::apply);
@@ -45,12 +44,12 @@ public final class VoidReplay implements VoidChanges {
         isVoid &= !changed.equals(click);
     }
 
-    private boolean standsOnClick(StoredVerdict stored) {
+    private boolean standsOnClick(AnsweredVerdict stored) {
         VerdictHistory.Key key = history.keys.get(stored.verdict().verdictId());
         return key != null && click.equals(key.target) && key.voidMs == stored.stampMs();
     }
 
-    private void apply(StoredVerdict stored) {
+    private void apply(AnsweredVerdict stored) {
         boolean wasVoid = isVoid;
         Verdict verdict = stored.verdict();
         Long foundMs = stored.foundMs();

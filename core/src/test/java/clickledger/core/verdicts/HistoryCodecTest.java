@@ -2,7 +2,7 @@ package clickledger.core.verdicts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.ItemStatus;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;

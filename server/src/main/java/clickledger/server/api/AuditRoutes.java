@@ -28,7 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** All that an auditor needs of a sealed period. {@code clickledger export} reads these. */
-final class AuditRoutes {
+public final class AuditRoutes {
     private static final long PIECE_TIMEOUT_MS = 30_000;
     private static final String PARQUET = "application/vnd.apache.parquet";
 
@@ -49,12 +49,12 @@ final class AuditRoutes {
     /** {@code skip} counts the files of that segment that were listed already. */
     record FileCursor(long segment, int skip) {}
 
-    AuditRoutes(NodeServices node, Seals seals) {
+    public AuditRoutes(NodeServices node, Seals seals) {
         this.node = node;
         this.seals = seals;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 Route.get("/v1/periods/{period}/seal", "The seal, as the bytes whose SHA-256 is seal_hash")
                         .allow(Role.FINANCE)

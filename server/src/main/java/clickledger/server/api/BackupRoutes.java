@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The steps that {@code clickledger backup} takes, and the gap that a restore leaves. All are for operators alone. */
-final class BackupRoutes {
+public final class BackupRoutes {
     private static final String CBOR = "application/cbor";
     private static final String SHARD = "/v1/backup/shards/{shard}";
     private static final long MAX_HOLD_SECONDS = 600;
@@ -40,11 +40,11 @@ final class BackupRoutes {
 
     record Acceptance(@Nullable String completeThrough) {}
 
-    BackupRoutes(NodeServices node) {
+    public BackupRoutes(NodeServices node) {
         this.node = node;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 Route.get("/v1/backup/spec", "What was fixed at the cluster's creation, its secret hash key included")
                         .audited()

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The dashboard's reads. */
-final class CountRoutes {
+public final class CountRoutes {
 
     private final NodeServices node;
 
@@ -61,11 +61,11 @@ final class CountRoutes {
         }
     }
 
-    CountRoutes(NodeServices node) {
+    public CountRoutes(NodeServices node) {
         this.node = node;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 dashboard("/v1/advertisers/{advertiser}/ads/{ad}/counts", "One ad's counts over time")
                         .query(LedgerQueries.STEP)

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The conflicts and unmatched verdicts that a seal counts, one click shard after another. */
-final class FindingRoutes {
+public final class FindingRoutes {
     private static final long TIMEOUT_MS = 5_000;
 
     private final NodeServices node;
@@ -70,12 +70,12 @@ final class FindingRoutes {
         }
     }
 
-    FindingRoutes(NodeServices node, Seals seals) {
+    public FindingRoutes(NodeServices node, Seals seals) {
         this.node = node;
         this.seals = seals;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 Route.get(
                                 "/v1/periods/{period}/conflicts",

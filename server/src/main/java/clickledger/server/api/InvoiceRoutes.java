@@ -71,12 +71,12 @@ public final class InvoiceRoutes {
     /** The list goes through the ledger shards in order, and so in order of invoice number. */
     record InvoiceCursor(int period, int shard, @Nullable String withinShard) {}
 
-    InvoiceRoutes(NodeServices node, Seals seals) {
+    public InvoiceRoutes(NodeServices node, Seals seals) {
         this.node = node;
         this.seals = seals;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 Route.get("/v1/periods/{period}/invoices", "A sealed period's invoices, in order of number")
                         .allow(Role.FINANCE)

@@ -62,11 +62,11 @@ public final class LedgerRoutes {
         }
     }
 
-    LedgerRoutes(NodeServices node) {
+    public LedgerRoutes(NodeServices node) {
         this.node = node;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(Route.get("/v1/advertisers/{advertiser}/ledger", "Every revision of an advertiser's windows")
                 .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
                 .query(

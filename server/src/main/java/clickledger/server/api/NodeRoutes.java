@@ -1,11 +1,11 @@
 package clickledger.server.api;
 
 import clickledger.cluster.config.SettingText;
-import clickledger.cluster.host.ReplicaReport;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
 import clickledger.server.http.Problem;
@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Adds, drains, removes and replaces nodes. A change is answered once it is decided; the replicas move afterwards. */
-final class NodeRoutes {
+public final class NodeRoutes {
     private static final Pattern URL = Pattern.compile("https?://[\\w.:\\[\\]-]{1,255}");
     private static final Pattern ZONE = Pattern.compile("[\\w.-]{1,64}");
     private static final int MAX_REPLICAS = 7;
@@ -46,11 +46,11 @@ final class NodeRoutes {
 
     record ReplicaCount(@Nullable Integer replicas) {}
 
-    NodeRoutes(NodeServices node) {
+    public NodeRoutes(NodeServices node) {
         this.node = node;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 Route.get("/v1/nodes", "The nodes, and where each shard's replicas are and ought to be")
                         .json(Nodes.class, _ -> make(new RosterChange.Read())),

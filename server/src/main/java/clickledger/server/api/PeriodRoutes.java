@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reads of billing periods. */
-final class PeriodRoutes {
+public final class PeriodRoutes {
     private final NodeServices node;
 
     record Periods(List<Period> periods, @Nullable String nextCursor) {}
@@ -44,11 +44,11 @@ final class PeriodRoutes {
 
     record PeriodCursor(int period) {}
 
-    PeriodRoutes(NodeServices node) {
+    public PeriodRoutes(NodeServices node) {
         this.node = node;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 Route.get("/v1/periods", "The billing periods up to today's, oldest first")
                         .allow(Role.FRAUD, Role.FINANCE)

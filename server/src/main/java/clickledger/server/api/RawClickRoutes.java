@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The raw clicks of an ad, and their duplicates: one click shard after another, each in the order of its log. */
-final class RawClickRoutes {
+public final class RawClickRoutes {
     /** A page ends after so many searches even if it isn't full, so that every request is answered soon. */
     private static final int SEARCHES_A_PAGE = 16;
 
@@ -50,11 +50,11 @@ final class RawClickRoutes {
 
     record RawClicks(List<RawClick> clicks, @Nullable String nextCursor) {}
 
-    RawClickRoutes(NodeServices node) {
+    public RawClickRoutes(NodeServices node) {
         this.node = node;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 Route.get("/v1/advertisers/{advertiser}/ads/{ad}/clicks", "An ad's raw clicks and their duplicates")
                         .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)

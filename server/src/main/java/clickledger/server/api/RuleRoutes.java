@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Fraud rules: preview, create, follow and retract. */
-final class RuleRoutes {
+public final class RuleRoutes {
     private static final long SEALS_TIMEOUT_MS = 4_000;
 
     private final NodeServices node;
@@ -93,12 +93,12 @@ final class RuleRoutes {
     /** What belongs to a sealed period is credited on a later invoice. */
     record PreviewedPeriod(LocalDate period, long clicks, BigInteger costMicros, boolean sealed) {}
 
-    RuleRoutes(NodeServices node, Seals seals) {
+    public RuleRoutes(NodeServices node, Seals seals) {
         this.node = node;
         this.seals = seals;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 Route.post("/v1/rules/preview", "The clicks, money and periods that a rule would touch")
                         .allow(Role.FRAUD)

@@ -1,12 +1,13 @@
 package clickledger.server.api;
 
 import clickledger.core.clicks.ClickStory;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.clicks.ReadStory;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.tokens.Role;
+import clickledger.core.verdicts.AnsweredVerdict;
 import clickledger.server.http.Call;
 import clickledger.server.http.Id;
 import clickledger.server.http.Parameter;
@@ -89,7 +90,7 @@ public final class StoryRoutes {
             @Nullable Instant eventTime,
             String author) {
 
-        public static StoredVerdict of(ClickStory.StoredVerdict stored) {
+        public static StoredVerdict of(AnsweredVerdict stored) {
             Verdict verdict = stored.verdict();
             return new StoredVerdict(
                     Instant.ofEpochMilli(stored.stampMs()),
@@ -103,11 +104,11 @@ public final class StoryRoutes {
         }
     }
 
-    StoryRoutes(NodeServices node) {
+    public StoryRoutes(NodeServices node) {
         this.node = node;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(Route.get("/v1/clicks", "Every attempt and verdict with one click id")
                 .allow(Role.FRAUD, Role.FINANCE)
                 .query(CLICK_ID, EVENT_TIME)

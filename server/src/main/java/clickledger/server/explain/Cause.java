@@ -1,11 +1,11 @@
 package clickledger.server.explain;
 
 import clickledger.core.clicks.Change;
-import clickledger.core.clicks.ClickStory.StoredVerdict;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
+import clickledger.core.verdicts.AnsweredVerdict;
 import clickledger.server.billing.Money;
 import clickledger.server.http.Caller;
 import java.math.BigInteger;
@@ -51,7 +51,7 @@ record Cause(
             @Nullable String reason,
             Instant receivedAt,
             @Nullable String author) {
-        static CausingVerdict of(StoredVerdict stored, Caller caller) {
+        static CausingVerdict of(AnsweredVerdict stored, Caller caller) {
             Verdict verdict = stored.verdict();
             String author = caller.role() == Role.ADVERTISER ? null : verdict.author();
             return new CausingVerdict(

@@ -1,7 +1,7 @@
 package clickledger.server.health;
 
-import clickledger.cluster.host.ReplicaReport;
 import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.List;

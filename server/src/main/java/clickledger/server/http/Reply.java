@@ -43,10 +43,6 @@ public record Reply(
         return of(status, Json.CONTENT_TYPE, Json.write(view));
     }
 
-    public static Reply streamed(String contentType, Chunks chunks) {
-        return new Reply(200, contentType, Map.of(), new byte[0], chunks);
-    }
-
     public Reply withHeader(String name, String value) {
         Map<String, String> more = new HashMap<>(headers);
         more.put(name, value);

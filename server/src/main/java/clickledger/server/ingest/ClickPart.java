@@ -1,10 +1,10 @@
 package clickledger.server.ingest;
 
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ItemStatus;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.List;
 

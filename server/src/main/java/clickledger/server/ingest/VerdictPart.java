@@ -1,8 +1,8 @@
 package clickledger.server.ingest;
 
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import io.netty.buffer.ByteBufUtil;

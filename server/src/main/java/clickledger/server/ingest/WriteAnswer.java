@@ -1,6 +1,6 @@
 package clickledger.server.ingest;
 
-import clickledger.core.clicks.ItemStatus;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package clickledger.server.metrics;
 
 import clickledger.cluster.host.HostReport;
-import clickledger.cluster.host.ReplicaReport;
 import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.ledger.CountReads;

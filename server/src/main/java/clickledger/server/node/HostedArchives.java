@@ -1,6 +1,6 @@
 package clickledger.server.node;
 
-import clickledger.cluster.host.ReplicaHost;
+import clickledger.cluster.net.ReplicaHost;
 import clickledger.core.archive.Manifest;
 import clickledger.core.archive.ReadManifest;
 import clickledger.core.replica.ShardId;

@@ -15,7 +15,6 @@ import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Router;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
-import clickledger.server.api.HttpApi;
 import clickledger.server.api.NodeServices;
 import clickledger.server.console.ConsoleRoutes;
 import clickledger.server.recount.RecountService;

@@ -1,6 +1,6 @@
 package clickledger.server.retention;
 
-import clickledger.cluster.host.ReplicaHost;
+import clickledger.cluster.net.ReplicaHost;
 import clickledger.core.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;

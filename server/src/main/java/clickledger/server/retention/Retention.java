@@ -2,8 +2,8 @@ package clickledger.server.retention;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
-import clickledger.cluster.host.ReplicaHost;
-import clickledger.cluster.host.ReplicaReport;
+import clickledger.cluster.net.ReplicaHost;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.periods.GetClusterTime;

@@ -1,11 +1,10 @@
 package clickledger.server.api;
 
 import clickledger.cluster.config.Member;
-import clickledger.cluster.host.ReplicaReport;
 import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Transport;
 import clickledger.core.clicks.ClickRules;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
@@ -13,6 +12,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -22,6 +22,7 @@ import clickledger.core.tokens.TokenRequests;
 import clickledger.server.auth.Secrets;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.Route;
+import clickledger.server.node.HttpApi;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.net.Peers.State;
 import clickledger.core.clicks.ClickStory;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.clicks.ReadStory;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CountReads;
@@ -17,6 +16,7 @@ import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.periods.GetClusterTime;
 import clickledger.core.periods.GetPeriod;
@@ -27,6 +27,7 @@ import clickledger.core.periods.Seal;
 import clickledger.core.periods.SetClock;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
+import clickledger.core.verdicts.AnsweredVerdict;
 import clickledger.server.api.TestClient.Answer;
 import java.math.BigInteger;
 import java.time.LocalDate;
@@ -180,7 +181,7 @@ class ReadsTest {
                 ReadStory.class,
                 (_, _) -> new ClickStory(
                         List.of(new ClickStory.StoredAttempt(attempt, NOW_MS, 0, ItemStatus.ACCEPTED)),
-                        List.of(new ClickStory.StoredVerdict(verdict, NOW_MS, 1, ItemStatus.PENDING, null)),
+                        List.of(new AnsweredVerdict(verdict, NOW_MS, 1, ItemStatus.PENDING, null)),
                         new ClickStory.Click(attempt, NOW_MS, NOW_MS, DAY, false, true)));
 
         JsonNode story = get("/v1/clicks", "/v1/clicks?click_id=a+%2B;%26b").json();

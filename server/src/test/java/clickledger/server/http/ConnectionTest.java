@@ -13,6 +13,7 @@ import clickledger.server.api.TestClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,7 @@ class ConnectionTest {
     private void start(HttpLimits limits) {
         Route stream = Route.get("/v1/stream", "Pieces").to("text/plain", call -> {
             Reply.Chunks chunks = pieces(call.id("pieces"), call.optionalText("fail") != null);
-            return CompletableFuture.completedFuture(Reply.streamed("text/plain", chunks));
+            return CompletableFuture.completedFuture(new Reply(200, "text/plain", Map.of(), new byte[0], chunks));
         });
         Route stored = Route.get("/v1/stored", "How many attempts are stored")
                 .json(Integer.class, _ -> CompletableFuture.completedFuture(cluster.attempts.size()));

@@ -1,7 +1,6 @@
 package clickledger.storage.ids;
 
 import clickledger.core.clicks.ClickRules;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
@@ -9,6 +8,7 @@ import clickledger.core.ids.Repeats;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ItemStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;

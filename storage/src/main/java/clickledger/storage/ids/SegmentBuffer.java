@@ -1,11 +1,11 @@
 package clickledger.storage.ids;
 
 import clickledger.core.clicks.ClickRules;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.ids.Repeats;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

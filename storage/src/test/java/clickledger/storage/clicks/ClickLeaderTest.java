@@ -1,6 +1,6 @@
 package clickledger.storage.clicks;
 
-import static clickledger.core.clicks.ItemStatus.ACCEPTED;
+import static clickledger.core.model.ItemStatus.ACCEPTED;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.Samples.click;
 import static clickledger.storage.clicks.Samples.coldClicks;
@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.AdvanceClock;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
@@ -17,6 +16,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.Arrays;

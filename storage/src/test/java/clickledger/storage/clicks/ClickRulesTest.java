@@ -1,10 +1,10 @@
 package clickledger.storage.clicks;
 
-import static clickledger.core.clicks.ItemStatus.ACCEPTED;
-import static clickledger.core.clicks.ItemStatus.DUPLICATE;
-import static clickledger.core.clicks.ItemStatus.IN_FUTURE;
-import static clickledger.core.clicks.ItemStatus.PENDING;
-import static clickledger.core.clicks.ItemStatus.TOO_OLD;
+import static clickledger.core.model.ItemStatus.ACCEPTED;
+import static clickledger.core.model.ItemStatus.DUPLICATE;
+import static clickledger.core.model.ItemStatus.IN_FUTURE;
+import static clickledger.core.model.ItemStatus.PENDING;
+import static clickledger.core.model.ItemStatus.TOO_OLD;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.Samples.click;
 import static clickledger.storage.clicks.Samples.retractionOf;
@@ -23,6 +23,7 @@ import clickledger.core.clicks.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
+import clickledger.core.verdicts.AnsweredVerdict;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -152,13 +153,13 @@ class ClickRulesTest {
                 .containsExactly(IN_FUTURE, ACCEPTED, DUPLICATE);
         assertThat(story.verdicts())
                 .containsExactly(
-                        new ClickStory.StoredVerdict(
+                        new AnsweredVerdict(
                                 voidOf("v1", "c1", null),
                                 START_MS + 180_000,
                                 3,
                                 ACCEPTED,
                                 story.click().attempt().eventTimeMs()),
-                        new ClickStory.StoredVerdict(voidOf("v1", "c1", null), START_MS + 180_000, 4, DUPLICATE, null));
+                        new AnsweredVerdict(voidOf("v1", "c1", null), START_MS + 180_000, 4, DUPLICATE, null));
         int period = shard.spec().calendar().periodOf(START_MS);
         assertThat(story.click()).isEqualTo(new ClickStory.Click(c1, START_MS + 180_000, START_MS, period, true, true));
     }

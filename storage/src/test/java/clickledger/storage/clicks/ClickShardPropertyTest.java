@@ -3,11 +3,11 @@ package clickledger.storage.clicks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.ClickShardStatus;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.storage.clicks.RecordingLedger.Slice;
 import clickledger.storage.clicks.RecordingLedger.Sum;

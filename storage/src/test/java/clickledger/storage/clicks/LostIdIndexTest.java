@@ -3,10 +3,10 @@ package clickledger.storage.clicks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.ClickShard;
-import clickledger.core.clicks.ItemStatus;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;

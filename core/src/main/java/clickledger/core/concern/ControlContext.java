@@ -1,4 +1,4 @@
-package clickledger.core.control;
+package clickledger.core.concern;
 
 import clickledger.core.io.Wire;
 import clickledger.core.replica.ReplicaContext;
@@ -7,9 +7,12 @@ import java.util.function.Supplier;
 
 /** One concern's way to the control shard's log. Everything else it takes from {@link #replica}. */
 public record ControlContext(String concern, ReplicaContext replica) {
+    /** An entry of the control shard's log. */
+    public record Entry(String concern, byte[] body) {}
+
     /** Logs a record, encoded with {@link Wire}, for this concern's {@link Concern#apply}. */
     public CompletableFuture<Object> propose(Object entry) {
-        return replica.propose(Wire.encode(new ControlReplica.Entry(concern, Wire.encode(entry))));
+        return replica.propose(Wire.encode(new Entry(concern, Wire.encode(entry))));
     }
 
     /** A linearizable read, which only the leader answers. */

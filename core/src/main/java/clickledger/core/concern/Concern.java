@@ -1,4 +1,4 @@
-package clickledger.core.control;
+package clickledger.core.concern;
 
 import clickledger.core.replica.Request;
 import java.util.concurrent.CompletableFuture;

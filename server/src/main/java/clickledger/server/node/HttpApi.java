@@ -1,11 +1,25 @@
-package clickledger.server.api;
+package clickledger.server.node;
 
+import clickledger.server.api.AuditRoutes;
+import clickledger.server.api.BackupRoutes;
+import clickledger.server.api.CountRoutes;
+import clickledger.server.api.FindingRoutes;
+import clickledger.server.api.InvoiceRoutes;
+import clickledger.server.api.LedgerRoutes;
+import clickledger.server.api.NodeRoutes;
+import clickledger.server.api.NodeServices;
+import clickledger.server.api.PeriodRoutes;
+import clickledger.server.api.RawClickRoutes;
+import clickledger.server.api.RuleRoutes;
+import clickledger.server.api.Seals;
+import clickledger.server.api.StoryRoutes;
 import clickledger.server.auth.TokenCache;
 import clickledger.server.auth.TokenRoutes;
 import clickledger.server.billing.BillingRoutes;
 import clickledger.server.billing.CountDownloads;
 import clickledger.server.billing.FeedRoute;
 import clickledger.server.explain.ExplainRoutes;
+import clickledger.server.health.ClusterRoutes;
 import clickledger.server.health.Health;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.HttpServer;

@@ -1,16 +1,16 @@
-package clickledger.server.api;
+package clickledger.server.health;
 
-import clickledger.cluster.host.ReplicaReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.periods.PeriodStatus;
 import clickledger.core.periods.SetClock;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
+import clickledger.server.api.NodeServices;
+import clickledger.server.api.Seals;
 import clickledger.server.auth.TokenCache;
-import clickledger.server.health.ShardView;
-import clickledger.server.health.Survey;
 import clickledger.server.http.Call;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as a whole: its status, this node's readiness, and the manual clock. */
-final class ClusterRoutes {
+public final class ClusterRoutes {
     private final NodeServices node;
     private final Seals seals;
     private final TokenCache tokens;
@@ -86,13 +86,13 @@ final class ClusterRoutes {
 
     record Clock(Instant now) {}
 
-    ClusterRoutes(NodeServices node, Seals seals, TokenCache tokens) {
+    public ClusterRoutes(NodeServices node, Seals seals, TokenCache tokens) {
         this.node = node;
         this.tokens = tokens;
         this.seals = seals;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 Route.get("/v1/status", "Time, watermark, nodes and shards; answered without a quorum too")
                         .allow(Role.values())

@@ -1,4 +1,4 @@
-package clickledger.cluster.host;
+package clickledger.cluster.net;
 
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;

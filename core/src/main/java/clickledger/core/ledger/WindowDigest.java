@@ -1,4 +1,4 @@
-package clickledger.core.periods;
+package clickledger.core.ledger;
 
 /**
  * A digest of what is billed to a set of windows. It is linear: the digest of a set is the wrapping sum of the digests

@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.model;
 
 /** What a click shard decided about one attempt or verdict. The codes are sent and stored, and never change. */
 public enum ItemStatus {
