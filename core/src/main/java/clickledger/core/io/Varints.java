@@ -8,11 +8,31 @@ import java.nio.ByteOrder;
  * Variable-length integers of up to eight bytes, handled as one word. The lengths of ids and costs are close to random,
  * so a loop over their bytes would cost a mispredicted branch for most of them.
  */
-final class Varints {
+public final class Varints {
+    /** How many bytes {@link #endsFrom} covers. */
+    public static final int SCANNED_BYTES = 3 * Long.BYTES;
+
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long MORE_BITS = 0x8080_8080_8080_8080L;
 
     private Varints() {}
+
+    /** A bit for each byte from {@code at} on, lowest first, which is set if an integer ends there. */
+    public static int endsFrom(byte[] bytes, int at) {
+        return endsIn(wordAt(bytes, at))
+                | endsIn(wordAt(bytes, at + Long.BYTES)) << Long.BYTES
+                | endsIn(wordAt(bytes, at + 2 * Long.BYTES)) << (2 * Long.BYTES);
+    }
+
+    /** The integer at {@code at}, which ends within eight bytes. All eight are read. */
+    public static long valueAt(byte[] bytes, int at) {
+        return valueIn(wordAt(bytes, at));
+    }
+
+    /** The product gathers each byte's top bit in the top byte. */
+    private static int endsIn(long word) {
+        return (int) (((~word & MORE_BITS) * 0x0002_0408_1020_4081L) >>> 56);
+    }
 
     static long wordAt(byte[] bytes, int at) {
         return (long) WORDS.get(bytes, at);

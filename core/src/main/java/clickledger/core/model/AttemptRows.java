@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.Varints;
 import java.util.List;
 
 /**
@@ -76,14 +77,48 @@ public final class AttemptRows {
             return false;
         }
         start = reader.position();
-        reader.seek(start + idLength());
+        int fields = start + idLength();
+        if (fields > array().length - Varints.SCANNED_BYTES - Long.BYTES || !readAtOnce(fields)) {
+            readInTurn(fields);
+        }
+        return true;
+    }
+
+    /**
+     * Finds where the integers end before it reads any, so that the next row need not wait for each. It
+     * gives up if one of them is long.
+     */
+    private boolean readAtOnce(int at) {
+        byte[] bytes = array();
+        int ends = Varints.endsFrom(bytes, at);
+        int ad = Integer.numberOfTrailingZeros(ends) + 1;
+        ends &= ends - 1;
+        int time = Integer.numberOfTrailingZeros(ends) + 1;
+        ends &= ends - 1;
+        int cost = Integer.numberOfTrailingZeros(ends) + 1;
+        ends &= ends - 1;
+        int source = Integer.numberOfTrailingZeros(ends) + 1;
+        int longest = (ad - 1) | (time - ad - 1) | (cost - time - 1) | (source - cost - 1);
+        if (source > Varints.SCANNED_BYTES || longest >= Long.BYTES || bytes[at + source] < 0) {
+            return false;
+        }
+        advertiserId = Varints.valueAt(bytes, at);
+        adId = Varints.valueAt(bytes, at + ad);
+        eventTimeMs = Varints.valueAt(bytes, at + time);
+        costMicros = Varints.valueAt(bytes, at + cost);
+        sourceLength = bytes[at + source] - 1;
+        reader.seek(at + source + 1 + Math.max(0, sourceLength));
+        return true;
+    }
+
+    private void readInTurn(int at) {
+        reader.seek(at);
         advertiserId = reader.readUnsigned();
         adId = reader.readUnsigned();
         eventTimeMs = reader.readUnsigned();
         costMicros = reader.readUnsigned();
         sourceLength = (int) reader.readUnsigned() - 1;
         reader.seek(reader.position() + Math.max(0, sourceLength));
-        return true;
     }
 
     /** Makes {@link #next} read the row that starts at {@code offset}. */

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AttemptRowsTest {
@@ -18,6 +21,26 @@ class AttemptRowsTest {
                 new Attempt("0194f6c2-5f0a-4c53-9d51-6f1f0c7b2a1g", 1, Long.MAX_VALUE, 0, 1, "é😀"),
                 new Attempt(" ", 1, 1, Long.MAX_VALUE, 1, "s"),
                 new Attempt("~".repeat(128), 1, 1, 1, 1, "😀".repeat(128)));
+        List<Attempt> read = new ArrayList<>();
+        for (AttemptRows rows = new AttemptRows(AttemptRows.pack(attempts)); rows.next(); ) {
+            read.add(rows.toAttempt());
+        }
+        assertThat(read).isEqualTo(attempts);
+    }
+
+    @Test
+    void readsFieldsOfEveryLengthSideBySide() {
+        Random random = new Random(1);
+        LongSupplier number = () -> random.nextLong() >>> random.nextInt(Long.SIZE);
+        List<Attempt> attempts = Stream.generate(() -> new Attempt(
+                        random.nextBoolean() ? UUID : "c1",
+                        number.getAsLong(),
+                        number.getAsLong(),
+                        number.getAsLong(),
+                        number.getAsLong(),
+                        random.nextInt(10) == 0 ? null : "é".repeat(random.nextInt(70))))
+                .limit(20_000)
+                .toList();
         List<Attempt> read = new ArrayList<>();
         for (AttemptRows rows = new AttemptRows(AttemptRows.pack(attempts)); rows.next(); ) {
             read.add(rows.toAttempt());

@@ -23,6 +23,7 @@ final class CuckooTable {
     private final int depth;
     private final int lines;
     private final int groupBits;
+    private final long lineZero;
     private MemorySegment memory;
 
     /** How many entries each line has. They lie apart, so that adding an entry never waits for a line to be fetched. */
@@ -36,6 +37,10 @@ final class CuckooTable {
     private long firstSegment;
     private int size;
 
+    /** Written so that the compiler keeps the reads that fetch cache lines. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
+
     /** For the hashes of a range of that depth, and for segments from {@code firstSegment} on. */
     CuckooTable(int depth, int lines, int groupBits, long firstSegment) {
         this.depth = depth;
@@ -47,11 +52,13 @@ final class CuckooTable {
         memory = bytes > MAX_COLLECTED_BYTES
                 ? Malloc.zeroed(bytes, Line.BYTES)
                 : Arena.ofAuto().allocate(bytes, Line.BYTES);
+        lineZero = memory.address() / Line.BYTES;
     }
 
+    /** Not once the table is spilled or freed. */
     void locate(long hash, Prefetch into, int index) {
         int first = firstLine(hash);
-        into.set(index, memory, first, otherLine(first, fingerprint(hash)), fingerprint(hash));
+        into.set(index, lineZero, first, otherLine(first, fingerprint(hash)), fingerprint(hash));
     }
 
     /** Whether some entries are in neither of their lines. */
@@ -82,8 +89,14 @@ final class CuckooTable {
 
     /** Takes out the entries that the segment's duplicates make obsolete, unless they have expired. */
     void removeMoved(IdSlice slice, long segment, long firstLive) {
-        for (int i = 0; i < slice.moves.size(); i++) {
-            long move = slice.moves.getLong(i);
+        int sum = 0;
+        for (int i = 0; i < slice.moveCount; i++) {
+            int first = firstLine(slice.moves[i]);
+            sum += Line.touch(memory, first) + Line.touch(memory, otherLine(first, fingerprint(slice.moves[i])));
+        }
+        touched = sum;
+        for (int i = 0; i < slice.moveCount; i++) {
+            long move = slice.moves[i];
             long from = segment - (move & ~IdHash.MASK);
             if (from >= Math.max(firstLive, firstSegment)) {
                 remove(move & IdHash.MASK, from);

@@ -146,7 +146,9 @@ final class FingerprintTable {
     }
 
     void close() {
-        closed = true;
+        synchronized (searching) {
+            closed = true;
+        }
         synchronized (updating) {
             for (Part part : parts) {
                 part.table.free();
@@ -158,26 +160,37 @@ final class FingerprintTable {
     private int trySearch(long[] hashes, int count, Candidates into) {
         into.clear();
         synchronized (searching) {
+            if (closed) {
+                throw new IllegalStateException("the fingerprint table is closed");
+            }
+            boolean linesTellAll = true;
             for (int i = 0; i < count; i++) {
-                partOf(hashes[i]).table.locate(hashes[i], prefetch, i);
+                Part part = partOf(hashes[i]);
+                part.table.locate(hashes[i], prefetch, i);
+                linesTellAll &= part.spilled == null && !part.table.hasOverflow();
             }
             prefetch.read(count);
             for (int i = 0; i < count; i++) {
-                Part part = partOf(hashes[i]);
-                if (prefetch.hasFingerprint(i) || part.table.hasOverflow()) {
-                    part.table.search(hashes[i], part.end, into, i);
-                }
-                if (part.spilled != null) {
-                    try {
-                        part.spilled.search(hashes[i], part.spillEnd, into, i);
-                    } catch (DamagedFileException damage) {
-                        return i;
-                    }
+                if ((!linesTellAll || prefetch.hasFingerprint(i)) && !trySearch(hashes[i], into, i)) {
+                    return i;
                 }
                 into.finish(i);
             }
         }
         return count;
+    }
+
+    private boolean trySearch(long hash, Candidates into, int place) {
+        Part part = partOf(hash);
+        part.table.search(hash, part.end, into, place);
+        try {
+            if (part.spilled != null) {
+                part.spilled.search(hash, part.spillEnd, into, place);
+            }
+            return true;
+        } catch (DamagedFileException _) {
+            return false;
+        }
     }
 
     private Part partOf(long hash) {
@@ -202,7 +215,7 @@ final class FingerprintTable {
         }
         for (long number = Math.max(part.end, live.first()); number < live.end(); number++) {
             live.get(number).readIds(part.range, slice);
-            if (exceeds(table, slice.count - slice.moves.size(), FULL_LOAD)) {
+            if (exceeds(table, slice.count - slice.moveCount, FULL_LOAD)) {
                 rebuild(part, part.ids() + Math.max(coming, slice.count));
                 return;
             }

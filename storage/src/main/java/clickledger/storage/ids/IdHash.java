@@ -33,7 +33,11 @@ final class IdHash {
     long of(byte[] packed, int offset) {
         int end = offset + ClickIds.packedLength(packed, offset);
         long state = rightKey + packed[offset] * GOLDEN_RATIO;
-        for (int at = offset + 1; at < end; at += 2 * Long.BYTES) {
+        int at = offset + 1;
+        for (; at + 2 * Long.BYTES <= end; at += 2 * Long.BYTES) {
+            state = fold(Words.get(packed, at) ^ leftKey, Words.get(packed, at + Long.BYTES) ^ state);
+        }
+        if (at < end) {
             state = fold(Words.get(packed, at, end) ^ leftKey, Words.get(packed, at + Long.BYTES, end) ^ state);
         }
         return fold(state ^ finalKey, GOLDEN_RATIO) & mask;

@@ -1,6 +1,7 @@
 package clickledger.storage.ids;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** What one segment adds to one hash range of the fingerprint table, and what it takes out. It is filled again and again. */
 final class IdSlice {
@@ -10,5 +11,33 @@ final class IdSlice {
     int count;
 
     /** For each id whose first valid attempt there is a duplicate: its hash, and how many segments back it was. */
-    final LongArrayList moves = new LongArrayList();
+    long[] moves = {};
+
+    int moveCount;
+
+    /** Room for the locator's bytes. */
+    byte[] stored = {};
+
+    void clear(int mostEntries, int storedBytes) {
+        present = LongArrays.grow(present, mostEntries, 0);
+        moves = LongArrays.grow(moves, mostEntries, 0);
+        stored = ByteArrays.grow(stored, storedBytes, 0);
+        count = 0;
+        moveCount = 0;
+    }
+
+    void keepOnly(HashRange range) {
+        count = keepOnly(range, present, count);
+        moveCount = keepOnly(range, moves, moveCount);
+    }
+
+    private static int keepOnly(HashRange range, long[] hashes, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            if (range.contains(hashes[i])) {
+                hashes[kept++] = hashes[i];
+            }
+        }
+        return kept;
+    }
 }

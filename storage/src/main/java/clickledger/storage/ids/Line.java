@@ -23,12 +23,12 @@ final class Line {
     private Line() {}
 
     /** Brings the line into the cache. The result means nothing. */
-    static int touch(MemorySegment memory, int line) {
+    static int touch(MemorySegment memory, long line) {
         return memory.get(JAVA_BYTE, start(line));
     }
 
     /** Compares four fingerprints at a time: subtracting one from a lane that matched sets its top bit. */
-    static boolean hasFingerprint(MemorySegment memory, int line, int fingerprint) {
+    static boolean hasFingerprint(MemorySegment memory, long line, int fingerprint) {
         long pattern = fingerprint * EACH_LANE;
         long borrows = borrows(memory, start(line) + HIGH_BYTES - Long.BYTES, pattern);
         for (int at = 0; at < HIGH_BYTES - Long.BYTES; at += Long.BYTES) {
@@ -37,12 +37,12 @@ final class Line {
         return (borrows & (EACH_LANE << 15)) != 0;
     }
 
-    static int get(MemorySegment memory, int line, int index) {
+    static int get(MemorySegment memory, long line, int index) {
         return (memory.get(JAVA_BYTE, start(line) + HIGH_BYTES + index) & 0xFF) << Short.SIZE
                 | (memory.get(JAVA_SHORT_UNALIGNED, start(line) + 2L * index) & 0xFFFF);
     }
 
-    static void set(MemorySegment memory, int line, int index, int entry) {
+    static void set(MemorySegment memory, long line, int index, int entry) {
         memory.set(JAVA_SHORT_UNALIGNED, start(line) + 2L * index, (short) entry);
         memory.set(JAVA_BYTE, start(line) + HIGH_BYTES + index, (byte) (entry >>> Short.SIZE));
     }
@@ -51,7 +51,7 @@ final class Line {
         return ((memory.get(JAVA_LONG_UNALIGNED, at) & (FINGERPRINT_MASK * EACH_LANE)) ^ pattern) - EACH_LANE;
     }
 
-    private static long start(int line) {
-        return (long) line * BYTES;
+    private static long start(long line) {
+        return line * BYTES;
     }
 }

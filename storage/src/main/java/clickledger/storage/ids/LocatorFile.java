@@ -5,7 +5,6 @@ import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocatorFile implements Locator {
     private static final int ENTRY_BYTES = 6;
+    private static final long ENTRY_MASK = (1L << (ENTRY_BYTES * Byte.SIZE)) - 1;
     private static final int KIND_BITS = 2;
     private static final int KIND_MASK = (1 << KIND_BITS) - 1;
 
@@ -36,6 +36,19 @@ final class LocatorFile implements Locator {
     private static final int MOVED = 3;
     private static final int SIDE_INVALID = 0;
     private static final int SIDE_DUPLICATE = 1;
+
+    private static final int SIDE = 1 << KIND_BITS;
+
+    /** The section and the kind of a row's entry, by the {@link RowMarks#stateOf state} of its mark. */
+    private static final int[] PLACES = new int[RowMarks.STATES];
+
+    static {
+        PLACES[RowMarks.INVALID] = SIDE | SIDE_INVALID;
+        PLACES[RowMarks.CLICK] = LATEST_CLICK;
+        PLACES[RowMarks.CLICK | RowMarks.REPLACED] = REPLACED_CLICK;
+        PLACES[RowMarks.DUPLICATE] = LATEST_DUPLICATE;
+        PLACES[RowMarks.DUPLICATE | RowMarks.REPLACED] = SIDE | SIDE_DUPLICATE;
+    }
 
     private final CheckedFile file;
     private final int bucketBits;
@@ -56,18 +69,12 @@ final class LocatorFile implements Locator {
             largest = Math.max(largest, move & ~IdHash.MASK);
         }
         int bucketBits = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(largest) - BUCKET_ROW_BITS);
-        int[] directory = new int[(2 << bucketBits) + 1];
-        forEachEntry(marks, moves, bucketBits, (bucket, entry) -> directory[bucket + 1]++);
-        for (int bucket = 1; bucket < directory.length; bucket++) {
-            directory[bucket] += directory[bucket - 1];
-        }
-        long[] entries = new long[directory[directory.length - 1]];
-        int[] next = directory.clone();
-        forEachEntry(marks, moves, bucketBits, (bucket, entry) -> entries[next[bucket]++] = entry);
+        int[] directory = directoryOf(marks, moves, bucketBits);
+        byte[] entries = entriesOf(marks, moves, bucketBits, directory.clone());
         try (CheckedFile.Writer file = new CheckedFile.Writer(store, Formats.locatorName(segment))) {
             Formats.writeInts(file, Formats.VERSION, bucketBits);
             Formats.writeInts(file, directory);
-            writeEntries(file, entries);
+            file.write(entries);
             return file.finish();
         }
     }
@@ -144,27 +151,29 @@ final class LocatorFile implements Locator {
         int first = range.firstBucket(bucketBits);
         int buckets = range.lastBucket(bucketBits) - first + 1;
         int[] bounds = bounds(first, buckets);
-        byte[] entries = readEntries(bounds[0], bounds[buckets]);
-        into.moves.clear();
-        long[] present = LongArrays.grow(into.present, bounds[buckets] - bounds[0], 0);
-        int count = 0;
-        int at = 0;
+        int entries = bounds[buckets] - bounds[0];
+        into.clear(entries, entries * ENTRY_BYTES + Long.BYTES);
+        file.read(entriesStart() + (long) bounds[0] * ENTRY_BYTES, into.stored, 0, entries * ENTRY_BYTES);
         for (int i = 0; i < buckets; i++) {
             long top = (long) (first + i) << 1 << (Long.SIZE - 1 - bucketBits);
-            for (int end = (bounds[i + 1] - bounds[0]) * ENTRY_BYTES; at < end; at += ENTRY_BYTES) {
-                long entry = entryAt(entries, at);
-                long hash = top | (entry >>> valueBits() >>> KIND_BITS << IdHash.SPARE_BITS);
-                if (!range.contains(hash)) {
-                    continue;
-                }
-                if (kindOf(entry) <= LATEST_DUPLICATE) {
-                    present[count++] = hash;
-                } else if (kindOf(entry) == MOVED) {
-                    into.moves.add(hash | valueOf(entry));
-                }
+            addBucket(top, bounds[i] - bounds[0], bounds[i + 1] - bounds[0], into);
+        }
+        if (range.depth() > bucketBits) {
+            into.keepOnly(range);
+        }
+    }
+
+    private void addBucket(long topOfHashes, int from, int to, IdSlice into) {
+        int count = into.count;
+        for (int i = from; i < to; i++) {
+            long entry = Words.get(into.stored, i * ENTRY_BYTES) & ENTRY_MASK;
+            long hash = topOfHashes | (entry >>> (valueBits() + KIND_BITS) << IdHash.SPARE_BITS);
+            if (kindOf(entry) <= LATEST_DUPLICATE) {
+                into.present[count++] = hash;
+            } else if (kindOf(entry) == MOVED) {
+                into.moves[into.moveCount++] = hash | valueOf(entry);
             }
         }
-        into.present = present;
         into.count = count;
     }
 
@@ -172,34 +181,40 @@ final class LocatorFile implements Locator {
         return mainDirectory == null ? 0 : (long) Integer.BYTES * mainDirectory.length;
     }
 
-    private interface EntrySink {
-        void accept(int bucket, long entry);
-    }
-
-    private static void forEachEntry(RowMarks marks, long[] moves, int bucketBits, EntrySink sink) {
-        // Moves come first, so that a table that is being filled never holds an id twice.
+    private static int[] directoryOf(RowMarks marks, long[] moves, int bucketBits) {
+        int[] directory = new int[(2 << bucketBits) + 1];
         for (long move : moves) {
-            sink.accept(HashRange.top(move, bucketBits), entry(move, MOVED, move & ~IdHash.MASK, bucketBits));
+            directory[HashRange.top(move, bucketBits) + 1]++;
         }
         for (int row = 0; row < marks.count(); row++) {
             long mark = marks.marks()[row];
-            int rowKind = RowMarks.kindOf(mark);
-            if (rowKind == RowMarks.VERDICT) {
-                continue;
-            }
-            boolean replaced = RowMarks.isReplaced(mark);
-            int bucket = HashRange.top(mark, bucketBits);
-            int kind;
-            if (rowKind == RowMarks.CLICK) {
-                kind = replaced ? REPLACED_CLICK : LATEST_CLICK;
-            } else if (rowKind == RowMarks.DUPLICATE && !replaced) {
-                kind = LATEST_DUPLICATE;
-            } else {
-                kind = rowKind == RowMarks.DUPLICATE ? SIDE_DUPLICATE : SIDE_INVALID;
-                bucket += 1 << bucketBits;
-            }
-            sink.accept(bucket, entry(mark, kind, row, bucketBits));
+            directory[bucketOf(mark, bucketBits) + 1] += RowMarks.kindOf(mark) == RowMarks.VERDICT ? 0 : 1;
         }
+        for (int bucket = 1; bucket < directory.length; bucket++) {
+            directory[bucket] += directory[bucket - 1];
+        }
+        return directory;
+    }
+
+    /** {@code next} starts as the directory. Moves come first, so that a reader never sees an id twice. */
+    private static byte[] entriesOf(RowMarks marks, long[] moves, int bucketBits, int[] next) {
+        byte[] entries = new byte[next[next.length - 1] * ENTRY_BYTES];
+        for (long move : moves) {
+            long entry = entry(move, MOVED, move & ~IdHash.MASK, bucketBits);
+            Words.setSix(entries, next[HashRange.top(move, bucketBits)]++ * ENTRY_BYTES, entry);
+        }
+        for (int row = 0; row < marks.count(); row++) {
+            long mark = marks.marks()[row];
+            if (RowMarks.kindOf(mark) != RowMarks.VERDICT) {
+                long entry = entry(mark, PLACES[RowMarks.stateOf(mark)] & KIND_MASK, row, bucketBits);
+                Words.setSix(entries, next[bucketOf(mark, bucketBits)]++ * ENTRY_BYTES, entry);
+            }
+        }
+        return entries;
+    }
+
+    private static int bucketOf(long mark, int bucketBits) {
+        return (PLACES[RowMarks.stateOf(mark)] >> KIND_BITS << bucketBits) + HashRange.top(mark, bucketBits);
     }
 
     private static long entry(long hash, int kind, long value, int bucketBits) {
@@ -208,18 +223,6 @@ final class LocatorFile implements Locator {
 
     private static long remainder(long hash, int bucketBits) {
         return hash << bucketBits >>> (IdHash.SPARE_BITS + bucketBits);
-    }
-
-    private static void writeEntries(CheckedFile.Writer file, long[] entries) {
-        int chunkEntries = Math.min(entries.length, 4096);
-        byte[] chunk = new byte[chunkEntries * ENTRY_BYTES + Long.BYTES];
-        for (int from = 0; from < entries.length; from += chunkEntries) {
-            int count = Math.min(chunkEntries, entries.length - from);
-            for (int i = 0; i < count; i++) {
-                Words.set(chunk, i * ENTRY_BYTES, entries[from + i]);
-            }
-            file.write(chunk, 0, count * ENTRY_BYTES);
-        }
     }
 
     private static Decision decisionOf(boolean side, int kind) {
@@ -262,7 +265,10 @@ final class LocatorFile implements Locator {
     }
 
     private byte[] readEntries(int from, int to) {
-        long entriesStart = (HEADER_INTS + (2L << bucketBits) + 1) * Integer.BYTES;
-        return file.read(entriesStart + (long) from * ENTRY_BYTES, (to - from) * ENTRY_BYTES);
+        return file.read(entriesStart() + (long) from * ENTRY_BYTES, (to - from) * ENTRY_BYTES);
+    }
+
+    private long entriesStart() {
+        return (HEADER_INTS + (2L << bucketBits) + 1) * Integer.BYTES;
     }
 }

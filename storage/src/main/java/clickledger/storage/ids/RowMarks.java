@@ -14,7 +14,8 @@ record RowMarks(long[] marks, int count) implements Locator {
     static final int CLICK = 1;
     static final int DUPLICATE = 2;
     static final int VERDICT = 3;
-    static final long REPLACED = 4;
+    static final int REPLACED = 4;
+    static final int STATES = 2 * REPLACED;
 
     private static final int KIND_MASK = 3;
 
@@ -31,8 +32,9 @@ record RowMarks(long[] marks, int count) implements Locator {
         };
     }
 
-    static boolean isReplaced(long mark) {
-        return (mark & REPLACED) != 0;
+    /** The kind, and whether the row was replaced. */
+    static int stateOf(long mark) {
+        return (int) mark & (STATES - 1);
     }
 
     @Override

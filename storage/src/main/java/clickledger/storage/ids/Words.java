@@ -7,8 +7,15 @@ import java.nio.ByteOrder;
 /** Reads and writes byte arrays eight bytes at a time, lowest byte first. */
 final class Words {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle SHORTS =
+            MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Words() {}
+
+    static long get(byte[] bytes, int at) {
+        return (long) LONGS.get(bytes, at);
+    }
 
     /** The up to eight bytes from {@code at} that lie before {@code end}, padded with zeros. */
     static long get(byte[] bytes, int at, int end) {
@@ -24,7 +31,9 @@ final class Words {
         return word;
     }
 
-    static void set(byte[] bytes, int at, long word) {
-        LONGS.set(bytes, at, word);
+    /** Writes the word's six lowest bytes. */
+    static void setSix(byte[] bytes, int at, long word) {
+        INTS.set(bytes, at, (int) word);
+        SHORTS.set(bytes, at + Integer.BYTES, (short) (word >>> Integer.SIZE));
     }
 }

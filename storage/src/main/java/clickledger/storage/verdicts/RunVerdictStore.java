@@ -14,11 +14,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,23 +24,7 @@ import org.jspecify.annotations.Nullable;
  * checkpoint turns into a run. A read asks the generations and then the runs, newest first.
  */
 public final class RunVerdictStore implements VerdictStore {
-    private static final int ITEM_OVERHEAD_BYTES = 200;
-
     private record State(long nextGeneration, List<RunInfo> runs) {}
-
-    private static final class Generation {
-        final long number;
-        /** Readers look into it from other threads. */
-        final Map<String, Item> items = new ConcurrentHashMap<>();
-
-        long oldestMs;
-        long newestMs;
-        long bytes;
-
-        Generation(long number) {
-            this.number = number;
-        }
-    }
 
     private final FileStore files;
     private final Loop loop;
@@ -67,7 +49,7 @@ public final class RunVerdictStore implements VerdictStore {
         this.loop = loop;
         hasher = Hashing.komihash5_0(hashKey);
         State state = stored == null ? new State(0, List.of()) : Wire.decode(stored, State.class);
-        generations.add(new Generation(state.nextGeneration()));
+        generations.add(new Generation(state.nextGeneration(), hasher));
         for (RunInfo info : state.runs()) {
             runs.add(new Run(files, info));
             if (stampMs - info.span().newestMs() <= ClickRules.VOID_WAIT_MS) {
@@ -89,14 +71,14 @@ public final class RunVerdictStore implements VerdictStore {
     }
 
     private byte @Nullable [] get(String clickId, SequencedCollection<Generation> generations, List<Run> runs) {
-        for (Generation generation : generations.reversed()) {
-            Item item = generation.items.get(clickId);
-            if (item != null) {
-                return item.value();
-            }
-        }
         byte[] packedId = ClickIds.pack(clickId);
         long hash = hasher.hashBytesToLong(packedId);
+        for (Generation generation : generations.reversed()) {
+            byte[] value = generation.get(hash, packedId);
+            if (value != null) {
+                return value;
+            }
+        }
         for (int i = runs.size() - 1; i >= 0; i--) {
             byte[] value = runs.get(i).get(hash, packedId);
             if (value != null) {
@@ -110,13 +92,7 @@ public final class RunVerdictStore implements VerdictStore {
     public void put(String clickId, byte[] value, long stampMs, long waitedSinceMs, long waitingSinceMs) {
         byte[] packedId = ClickIds.pack(clickId);
         long hash = hasher.hashBytesToLong(packedId);
-        Generation open = generations.getLast();
-        if (open.items.isEmpty()) {
-            open.oldestMs = stampMs;
-        }
-        open.newestMs = stampMs;
-        Item replaced = open.items.put(clickId, new Item(hash, packedId, waitingSinceMs, value));
-        open.bytes += value.length + (replaced == null ? ITEM_OVERHEAD_BYTES : -replaced.value().length);
+        generations.getLast().put(new Item(hash, packedId, waitingSinceMs, value), stampMs);
         // An older wait may not have been loaded at a restart, and removing it could then take another id's
         // fingerprint.
         if (waitedSinceMs != NOT_WAITING && stampMs - waitedSinceMs <= ClickRules.VOID_WAIT_MS) {
@@ -140,21 +116,21 @@ public final class RunVerdictStore implements VerdictStore {
 
     @Override
     public long openBytes() {
-        return generations.getLast().bytes;
+        return generations.getLast().bytes();
     }
 
     @Override
     public long freeze() {
-        if (!generations.getLast().items.isEmpty()) {
-            generations.add(new Generation(generations.getLast().number + 1));
+        if (openBytes() > 0) {
+            generations.add(new Generation(generations.getLast().number() + 1, hasher));
         }
-        return generations.getLast().number;
+        return generations.getLast().number();
     }
 
     @Override
     public CompletableFuture<Flushed> flush(long nextGeneration, long stampMs) {
         Generation frozen = generations.getFirst();
-        if (frozen.number < nextGeneration) {
+        if (frozen.number() < nextGeneration) {
             return loop.background(() -> write(frozen)).thenCompose(run -> {
                 runs.add(run);
                 generations.removeFirst();
@@ -187,10 +163,8 @@ public final class RunVerdictStore implements VerdictStore {
     }
 
     private Run write(Generation frozen) {
-        List<Item> items = new ArrayList<>(frozen.items.values());
-        items.sort(Item.ORDER);
-        RunInfo.Span span = new RunInfo.Span(frozen.number, frozen.number, frozen.oldestMs, frozen.newestMs);
-        return new Run(files, RunWriter.write(files, span, items, items.size()));
+        List<Item> items = frozen.sorted();
+        return new Run(files, RunWriter.write(files, frozen.span(), items, items.size()));
     }
 
     private void merge() {

@@ -118,6 +118,22 @@ class RunVerdictStoreTest {
     }
 
     @Test
+    void aGenerationKeepsTheLatestValuesOfIdsThatShareAHash() {
+        Generation generation = new Generation(0, Hashing.komihash5_0(KEY));
+        for (int size = 1; size <= 1000; size++) {
+            for (int id = 0; id < 3; id++) {
+                generation.put(new Item(7 + id / 2, ClickIds.pack("c" + id), NOT_WAITING, new byte[size + id]), nowMs);
+            }
+        }
+
+        assertThat(generation.get(7, ClickIds.pack("c0"))).hasSize(1000);
+        assertThat(generation.get(7, ClickIds.pack("c1"))).hasSize(1001);
+        assertThat(generation.get(8, ClickIds.pack("c2"))).hasSize(1002);
+        assertThat(generation.get(7, ClickIds.pack("c3"))).isNull();
+        assertThat(generation.bytes()).isEqualTo(3603);
+    }
+
+    @Test
     void noWaitingIdIsLostOnceThereAreTooManyToCount() {
         WaitingDay day = new WaitingDay();
         int[] fingerprints = new Random(1)
