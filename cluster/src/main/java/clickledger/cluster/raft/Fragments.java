@@ -6,8 +6,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries a large proposal as several log entries, because Ratis gives every member a native buffer as large as the
- * largest entry. An entry's call id holds the proposal's number, the fragment's, and the last fragment's. A proposal
+ * Carries a large proposal as several log entries, so that no append or record is much over 4 MiB.
+ * An entry's call id holds the proposal's number, the fragment's, and the last fragment's. A proposal
  * whose last fragment never reaches the log is dropped by every replica alike.
  */
 final class Fragments {

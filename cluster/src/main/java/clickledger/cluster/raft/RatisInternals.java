@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -44,20 +45,18 @@ final class RatisInternals {
     /** Ratis has an interface for its log but no way to supply one. Call this before the server starts. */
     static void install(RaftServer.Division division, RaftLog log) {
         Object state = call(GET_STATE, division);
-        try {
-            field(STATE, "log").set(state, MemoizedSupplier.valueOf(() -> open(log, state)));
-        } catch (ReflectiveOperationException e) {
-            throw changed(e);
-        }
+        set(state, "log", MemoizedSupplier.valueOf(() -> open(log, state)));
+        Supplier<?> updaters = (Supplier<?>) get(state, "stateMachineUpdater");
+        set(state, "stateMachineUpdater", MemoizedSupplier.valueOf(() -> {
+            Object updater = updaters.get();
+            set(updater, "awaitForSignal", new UpdaterSignal());
+            return updater;
+        }));
     }
 
     /** Each server has a thread that watches for pauses, only to close it for good or to end a lead, as an election would. */
     static void stopPauseMonitor(RaftServer server) {
-        try {
-            ((JvmPauseMonitor) field(server.getClass(), "pauseMonitor").get(server)).stop();
-        } catch (ReflectiveOperationException e) {
-            throw changed(e);
-        }
+        ((JvmPauseMonitor) get(server, "pauseMonitor")).stop();
     }
 
     /** Has a leader work out its commit index again. */
@@ -110,8 +109,24 @@ final class RatisInternals {
         }
     }
 
-    private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
-        Field field = owner.getDeclaredField(name);
+    private static Object get(Object owner, String name) {
+        try {
+            return field(owner, name).get(owner);
+        } catch (ReflectiveOperationException e) {
+            throw changed(e);
+        }
+    }
+
+    private static void set(Object owner, String name, Object value) {
+        try {
+            field(owner, name).set(owner, value);
+        } catch (ReflectiveOperationException e) {
+            throw changed(e);
+        }
+    }
+
+    private static Field field(Object owner, String name) throws NoSuchFieldException {
+        Field field = owner.getClass().getDeclaredField(name);
         field.setAccessible(true);
         return field;
     }
