@@ -14,7 +14,7 @@ class BenchTest {
     @Test
     void aRollingRestartOverTlsLosesNothing(@TempDir Path directory) throws IOException {
         Command bench = clickledger(
-                        "bench --json --tls --fault roll --fault-at 1s --warm-up 1s --duration 40s --scale 0.0002"
+                        "bench --json --tls --fault roll --fault-at 1s --fault-for 1s --warm-up 1s --duration 40s --scale 0.0002"
                                 + " --rate 1000 --reads 0 --set memory.heap=512m --port",
                         Ports.free(),
                         "--tmp",

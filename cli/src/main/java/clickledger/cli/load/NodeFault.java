@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class NodeFault {
         PAUSE,
         /** Killed, and restarted with an empty disk. */
         WIPE,
-        /** Each node in turn gets SIGTERM and is started again, the next as soon as the cluster is healthy. */
+        /** Each node in turn gets SIGTERM and is started again, the next a while after the cluster is healthy. */
         ROLL
     }
 
@@ -52,7 +53,7 @@ final class NodeFault {
             names = "--fault-for",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
-            description = "How long it stays away (20s).")
+            description = "How long it stays away; with roll, the pause between nodes (20s).")
     Duration length = Duration.ofSeconds(20);
 
     /** Gives the seconds from the node's return until it was ready, or null if no fault was asked for. */
@@ -84,11 +85,14 @@ final class NodeFault {
         return kind == Kind.ROLL ? "the slowest node had caught up" : "node " + nodeId + " was ready";
     }
 
-    private static double roll(ScratchCluster scratch, LocalCluster cluster, Output output) {
+    private double roll(ScratchCluster scratch, LocalCluster cluster, Output output) {
         double slowestSeconds = 0;
+        Duration pause = Duration.ZERO;
         try (ClickLedgerClient client =
                 ClusterOptions.of(cluster.directory()).client().open()) {
             for (LocalNode node : cluster.nodes()) {
+                Thread.sleep(pause);
+                pause = length;
                 output.progress("restarting node %d", node.id());
                 fail(Kind.ROLL, node);
                 long startNs = System.nanoTime();
@@ -101,6 +105,8 @@ final class NodeFault {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            throw new CompletionException(e);
         }
         output.progress("every node has been restarted");
         return slowestSeconds;
