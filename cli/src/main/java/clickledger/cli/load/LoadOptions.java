@@ -214,8 +214,9 @@ final class LoadOptions {
                     + " connections; raise it with ulimit -n, or share them among --parts");
         }
         // A manual clock is closed loop, and this buffer is its window: up to 200 requests of about 200 bytes a click.
+        int widestBytes = Math.clamp(cluster.urls().size() * 3L, 16, 256) << 20;
         int bufferBytes =
-                manualClock ? Math.clamp(200L * 200 * requestSize, 1 << 20, 16 << 20) : REAL_CLOCK_BUFFER_BYTES;
+                manualClock ? Math.clamp(200L * 200 * requestSize, 1 << 20, widestBytes) : REAL_CLOCK_BUFFER_BYTES;
         return cluster.client()
                 .ioThreads(ioThreads(manualClock))
                 .connections(connections == null ? 0 : connections, maxConnections)
