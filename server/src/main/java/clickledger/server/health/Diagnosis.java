@@ -98,6 +98,10 @@ final class Diagnosis {
         }
         HostReport host = details.hosts().get(view.member().id());
         if (host == null) {
+            // Its last heartbeat outlives it, and a rolling restart must not take that for its return.
+            if (view.state() == Peers.State.READY) {
+                problems.add(node + " doesn't answer");
+            }
             return;
         }
         if (host.diskLow()) {

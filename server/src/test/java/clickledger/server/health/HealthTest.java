@@ -89,6 +89,12 @@ class HealthTest {
     }
 
     @Test
+    void aNodeThatHasJustStoppedIsNotTakenForHealthy() {
+        hosts.remove(3);
+        assertThat(problems()).containsExactly("replicated: node 3 doesn't answer");
+    }
+
+    @Test
     void withoutAQuorumEachShardNamesTheNodesThatItLacks() {
         nodes.replaceAll(view -> node(view.member().id(), view.member().id() == 1 ? State.READY : State.DOWN, false));
         clicks.clear();
