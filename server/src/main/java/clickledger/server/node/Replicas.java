@@ -28,7 +28,9 @@ public final class Replicas {
         return switch (shard.kind()) {
             case CLICK ->
                 ClickShard.factory(
-                        SegmentedIdIndex.factory(config.idBytes() / clickReplicasPerNode(config)),
+                        SegmentedIdIndex.factory(
+                                config.idBytes() / clickReplicasPerNode(config),
+                                config.heapBytes() * 3 / 8 / clickReplicasPerNode(config)),
                         RunVerdictStore::open,
                         new ParquetArchive());
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new);

@@ -87,14 +87,18 @@ final class CuckooTable {
         }
     }
 
-    /** Takes out the entries that the segment's duplicates make obsolete, unless they have expired. */
-    void removeMoved(IdSlice slice, long segment, long firstLive) {
+    /** Reads the lines that {@link #removeMoved} will change, so that their cache misses overlap. */
+    void touchMoved(IdSlice slice) {
         int sum = 0;
         for (int i = 0; i < slice.moveCount; i++) {
             int first = firstLine(slice.moves[i]);
             sum += Line.touch(memory, first) + Line.touch(memory, otherLine(first, fingerprint(slice.moves[i])));
         }
         touched = sum;
+    }
+
+    /** Takes out the entries that the segment's duplicates make obsolete, unless they have expired. */
+    void removeMoved(IdSlice slice, long segment, long firstLive) {
         for (int i = 0; i < slice.moveCount; i++) {
             long move = slice.moves[i];
             long from = segment - (move & ~IdHash.MASK);
@@ -104,8 +108,11 @@ final class CuckooTable {
         }
     }
 
-    /** The segment must be within reach of the tags: see {@link #groupsThrough}. It uses up the slice. */
-    void addPresent(IdSlice slice, long segment) {
+    /**
+     * Adds the ids that have a free place in a line, and leaves the others in the slice. The segment must be within
+     * reach of the tags: see {@link #groupsThrough}.
+     */
+    void addWhereFree(IdSlice slice, long segment) {
         long[] hashes = slice.present;
         int crowded = 0;
         for (int i = 0; i < slice.count; i++) {
@@ -120,19 +127,22 @@ final class CuckooTable {
                 hashes[crowded++] = hash;
             }
         }
-        // These wait, because a loop that calls nothing has the memory's checks made once.
-        for (int i = 0; i < crowded; i++) {
-            addToFullLines(hashes[i], entry(hashes[i], segment));
-        }
-        size += slice.count;
+        size += slice.count - crowded;
+        slice.count = crowded;
     }
 
-    private void addToFullLines(long hash, int entry) {
-        int first = firstLine(hash);
-        int second = otherLine(first, fingerprint(hash));
-        if (!displace(first, entry) && !displace(second, entry)) {
-            overflow.add(overflowed(first, second, entry));
+    /** Adds the slice's ids, moving other entries to make room. */
+    void addRest(IdSlice slice, long segment) {
+        addWhereFree(slice, segment);
+        for (int i = 0; i < slice.count; i++) {
+            int entry = entry(slice.present[i], segment);
+            int first = firstLine(slice.present[i]);
+            int second = otherLine(first, entry & Line.FINGERPRINT_MASK);
+            if (!displace(first, entry) && !displace(second, entry)) {
+                overflow.add(overflowed(first, second, entry));
+            }
         }
+        size += slice.count;
     }
 
     /** Takes out an entry that was added. Equal entries are interchangeable, so no other id loses its own. */

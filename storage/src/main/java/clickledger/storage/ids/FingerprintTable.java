@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is divided by hash into parts that fit a processor's cache. {@link #update} takes in new segments a part at a
  * time, off the loop. A part grows, shrinks, splits or spills to disk by being built again, aside, from its slice of
- * each locator. So a search waits at most for one part to take one segment's ids, and never for a file of the updater's.
+ * each locator. So a search waits only while a few entries move, and never for a file of the updater's.
  */
 final class FingerprintTable {
     static final int DEFAULT_MAX_PART_LINES = 12 * 1024;
@@ -20,19 +20,28 @@ final class FingerprintTable {
     private static final int MAX_DEPTH = 16;
 
     // Loads, as shares of all entries: when room is needed, and the most that a sweep or a build may leave.
-    private static final double FULL_LOAD = 0.96;
-    private static final double SWEPT_LOAD = 0.92;
+    private static final double FULL_LOAD = 0.965;
+    private static final double SWEPT_LOAD = 0.93;
 
     // Tags in use: the most after a build, and where a part is built again, well before they run out.
     private static final int BUILT_GROUPS = 800;
     private static final int CROWDED_GROUPS = 900;
     private static final int EXPIRED_GROUPS = 64;
 
+    /**
+     * A part is built with room for as many ids again as came in this long. So a table that grows fast is built less
+     * often, and the room is given back once it doesn't.
+     */
+    private static final long RECENT_MS = 60_000;
+
+    /** Room is taken only while the budget has this much left for each of its ids, so that it causes no spill. */
+    private static final int ROOM_BYTES_PER_ID = 16;
+
     /** A spilled part keeps room in memory for this fraction of its ids again, whatever the budget. */
     private static final int SPILLED_SHARE = 16;
 
-    /** The rolled segments within the horizon, from number {@code first} on. */
-    record Live(long first, List<Segment> segments) {
+    /** The rolled segments within the horizon, from number {@code first} on, at a stamp. */
+    record Live(long first, List<Segment> segments, long stampMs) {
         long end() {
             return first + segments.size();
         }
@@ -48,6 +57,14 @@ final class FingerprintTable {
                 ids += get(number).newIds();
             }
             return ids;
+        }
+
+        long recentIds() {
+            long from = end();
+            while (from > first && stampMs - get(from - 1).info().firstStampMs() <= RECENT_MS) {
+                from--;
+            }
+            return newIds(from);
         }
     }
 
@@ -82,6 +99,7 @@ final class FingerprintTable {
 
     private final IdSlice slice = new IdSlice();
     private Live live;
+    private long roomIds;
     private long spills;
 
     /** Held to search the parts, and to change them. */
@@ -129,6 +147,8 @@ final class FingerprintTable {
                 return;
             }
             live = now;
+            long wantedBytes = memoryBytes + ROOM_BYTES_PER_ID * now.recentIds();
+            roomIds = wantedBytes <= budgetBytes ? now.recentIds() : 0;
             for (int at = 0; at < parts.length; ) {
                 if (closed) {
                     return;
@@ -206,8 +226,9 @@ final class FingerprintTable {
         if (full || expiredGroups >= Math.min(EXPIRED_GROUPS, liveGroups) || isSpillExpired(part)) {
             sweep(part);
         }
-        boolean sparse =
-                part.spilled == null && table.lines() > 4 * MIN_LINES && !exceeds(table, coming, PartSize.LEAST_LOAD);
+        boolean sparse = part.spilled == null
+                && PartSize.isTooLarge(
+                        table.lines(), part.range, table.size() + coming + 2 * (roomIds >> part.range.depth()));
         boolean coarse = table.groupBits() > groupBits() + 1;
         if ((full && exceeds(table, coming, SWEPT_LOAD)) || sparse || coarse || liveGroups > CROWDED_GROUPS) {
             rebuild(part, part.ids() + coming);
@@ -219,9 +240,12 @@ final class FingerprintTable {
                 rebuild(part, part.ids() + Math.max(coming, slice.count));
                 return;
             }
+            // Filling a free place disturbs no search, so the lock is taken only for the few entries that move.
+            table.addWhereFree(slice, number);
+            table.touchMoved(slice);
             synchronized (searching) {
                 table.removeMoved(slice, number, live.first());
-                table.addPresent(slice, number);
+                table.addRest(slice, number);
                 part.end = number + 1;
             }
         }
@@ -266,7 +290,7 @@ final class FingerprintTable {
 
     /** Adds one part or more to the list, and returns {@code usedBytes} with their memory. */
     private long build(HashRange range, long expectedIds, long usedBytes, List<Part> into) {
-        int lines = PartSize.linesFor(range, expectedIds);
+        int lines = PartSize.linesFor(range, expectedIds + (roomIds >> range.depth()));
         if (lines > maxPartLines && range.depth() < MAX_DEPTH) {
             return build(range.half(1), expectedIds / 2, build(range.half(0), expectedIds / 2, usedBytes, into), into);
         }
@@ -297,7 +321,8 @@ final class FingerprintTable {
                 if (exceeds(table, slice.count, FULL_LOAD)) {
                     return (long) table.size() + slice.count;
                 }
-                table.addPresent(slice, number);
+                table.addWhereFree(slice, number);
+                table.addRest(slice, number);
             }
             return table.size();
         } catch (RuntimeException failure) {

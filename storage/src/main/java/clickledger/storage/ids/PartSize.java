@@ -10,12 +10,14 @@ final class PartSize {
     private static final double GROWTH = 1.4;
 
     /** The most that a build may leave, as a share of all entries. */
-    private static final double BUILT_LOAD = 0.90;
-
-    /** Below this a part is built smaller: well under the emptiest built one, so that a steady part is left alone. */
-    static final double LEAST_LOAD = 0.8 * BUILT_LOAD / GROWTH;
+    private static final double BUILT_LOAD = 0.92;
 
     private PartSize() {}
+
+    /** Whether a smaller size would do, with enough to spare that the part need not grow again at once. */
+    static boolean isTooLarge(int lines, HashRange range, long ids) {
+        return linesFor(range, ids + ids / 32) < lines;
+    }
 
     /**
      * Parts fill at the same pace. So each takes its sizes from a ladder of its own, offset by its place among the

@@ -36,7 +36,7 @@ public final class SegmentedIdIndex implements IdIndex {
     private static final int MAX_UNTABLED = 4;
 
     /** How an index is set up. Tests vary what users can't. */
-    record Settings(int segmentRows, long memoryBudgetBytes, IdHash hash, int maxPartLines) {}
+    record Settings(int segmentRows, long tableBudgetBytes, long bufferBudgetBytes, IdHash hash, int maxPartLines) {}
 
     private final int segmentRows;
     private final IdHash hash;
@@ -56,11 +56,8 @@ public final class SegmentedIdIndex implements IdIndex {
         this.archive = archive;
         segmentRows = Math.min(settings.segmentRows(), MAX_SEGMENT_ROWS);
         hash = settings.hash();
-        long bufferBudgetBytes =
-                Math.min(settings.memoryBudgetBytes(), Runtime.getRuntime().maxMemory()) / 8;
-        segments = new Segments(files, archive, state, bufferBudgetBytes);
-        table = new FingerprintTable(
-                segments.live(), files, settings.memoryBudgetBytes() - bufferBudgetBytes, settings.maxPartLines());
+        segments = new Segments(files, archive, state, settings.bufferBudgetBytes());
+        table = new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.maxPartLines());
         finder = new IdFinder(segments, table);
         lookup = new EntryLookup(hash, segments, finder);
     }
@@ -68,14 +65,15 @@ public final class SegmentedIdIndex implements IdIndex {
     /**
      * Opens indexes that each keep to a memory budget.
      *
-     * @param memoryBudgetBytes for each index's table and its written segments; at 4.5 bytes an id in the horizon it
-     *     runs at full speed. The open and unwritten segments, and half a byte an id, are needed whatever the budget
+     * @param tableBudgetBytes for each index's table, off the heap; at 4.5 bytes an id in the horizon it runs at full
+     *     speed. Half a byte an id is needed whatever the budget
+     * @param bufferBudgetBytes for its rolled segments, on the heap. Three that are unwritten may exceed it
      */
-    public static Factory factory(long memoryBudgetBytes) {
-        return new BudgetedFactory(memoryBudgetBytes);
+    public static Factory factory(long tableBudgetBytes, long bufferBudgetBytes) {
+        return new BudgetedFactory(tableBudgetBytes, bufferBudgetBytes);
     }
 
-    private record BudgetedFactory(long memoryBudgetBytes) implements Factory {
+    private record BudgetedFactory(long tableBudgetBytes, long bufferBudgetBytes) implements Factory {
         @Override
         public IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
             return new SegmentedIdIndex(settings(spec), files, archive, state);
@@ -89,7 +87,8 @@ public final class SegmentedIdIndex implements IdIndex {
         private Settings settings(ClusterSpec spec) {
             return new Settings(
                     spec.segmentRows(),
-                    memoryBudgetBytes,
+                    tableBudgetBytes,
+                    bufferBudgetBytes,
                     new IdHash(spec.hashKey()),
                     FingerprintTable.DEFAULT_MAX_PART_LINES);
         }

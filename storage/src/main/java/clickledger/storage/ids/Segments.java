@@ -80,7 +80,8 @@ final class Segments {
     }
 
     FingerprintTable.Live live() {
-        return new FingerprintTable.Live(firstLive, rolled.subList((int) (firstLive - firstKept), rolled.size()));
+        return new FingerprintTable.Live(
+                firstLive, rolled.subList((int) (firstLive - firstKept), rolled.size()), nowMs);
     }
 
     /** The open segment, or a rolled one while it is in memory. */

@@ -58,7 +58,7 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     static SegmentedIdIndex.Settings settings(int segmentRows, long budgetBytes) {
-        return new SegmentedIdIndex.Settings(segmentRows, budgetBytes, new IdHash(7), 128);
+        return new SegmentedIdIndex.Settings(segmentRows, budgetBytes, budgetBytes / 8, new IdHash(7), 128);
     }
 
     Attempt attempt(String id) {

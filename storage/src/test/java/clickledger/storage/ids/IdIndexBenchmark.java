@@ -117,7 +117,11 @@ final class IdIndexBenchmark {
 
     private SegmentedIdIndex open(byte[] state) {
         var settings = new SegmentedIdIndex.Settings(
-                1_000_000, BUDGET_BYTES, new IdHash(1), FingerprintTable.DEFAULT_MAX_PART_LINES);
+                1_000_000,
+                BUDGET_BYTES,
+                Runtime.getRuntime().maxMemory() / 8,
+                new IdHash(1),
+                FingerprintTable.DEFAULT_MAX_PART_LINES);
         return new SegmentedIdIndex(settings, files, archive, state);
     }
 

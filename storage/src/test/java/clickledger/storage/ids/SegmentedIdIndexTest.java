@@ -184,11 +184,14 @@ class SegmentedIdIndexTest {
     }
 
     @Test
-    void theTableTakesAtMostFourBytesAnIdAndShrinksAgain() throws Exception {
+    void theTableTakesFourBytesAnIdOnceItStopsGrowingAndShrinksAgain() throws Exception {
         assertTrue(checked.index.memoryBytes() < 2000);
         for (int segment = 0; segment < 200; segment++) {
             appendNew(1000);
         }
+        checked.checkpoint();
+        assertTrue(checked.index.tableBytes() <= 2 * 4L * nextId, checked.index.tableBytes() + " bytes");
+        checked.advance(61_000);
         checked.checkpoint();
         assertTrue(checked.index.tableBytes() <= 4L * nextId, checked.index.tableBytes() + " bytes");
         checked.advance(ClickRules.HORIZON_MS + 1);
@@ -213,7 +216,7 @@ class SegmentedIdIndexTest {
     @Test
     void aSmallBudgetSpillsTheTableAndSurvivesDamageToTheSpill() {
         checked.close();
-        checked = new CheckedIndex(new SegmentedIdIndex.Settings(5000, 100_000, new IdHash(7), 1024));
+        checked = new CheckedIndex(new SegmentedIdIndex.Settings(5000, 87_500, 12_500, new IdHash(7), 1024));
         for (int segment = 0; segment < 30; segment++) {
             appendNew(5000);
         }
