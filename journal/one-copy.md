@@ -82,6 +82,11 @@ pattern beside a log. Three runs each:
 
 Taking turns needs no rate, so it suits any disk and any load.
 
+Sealing is another matter. With `bench --rate 250000 --seal-after`, on cold nodes and a busy machine, the five seconds after the cut had a p99 of
+116 ms, or 71 ms with `recount.threads=2`; one run each. No pause of the collector passed 22 ms. We did not separate the recount from
+the compiler, the loading of DuckDB and the ledger's own sums. A thread that woke beside busy ones was late by 1.6 to 3.9 ms at the 99th
+percentile if those ran at nice 10, and by 0.2 ms at nice 19. The recount stays at 10, since at 19 a saturated node would all but stop sealing.
+
 ## What it costs, and what went wrong
 
 - A new leader's files are not in its page cache, so its old lookups are cold for a while.

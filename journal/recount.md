@@ -74,6 +74,7 @@ target and a steady one is not.
 
 DuckDB can now call Java on a chunk of values. With the Bloom filter as such a function, the day before could be read once rather than twice.
 But the call added 20 ns a row, and gathering through it took 153 ns against 140 for the join. At best it would save a twelfth, so it was not built.
+Turning off the compression of DuckDB's tables, its work on the calling thread, and caching Parquet footers made no difference beyond the noise.
 
 ## Wrong guesses
 

@@ -7,6 +7,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -41,12 +42,14 @@ public final class Archive {
     private final LocalCopies copies;
     private final Backfill backfill;
     private final DayCloser dayCloser;
+    private final long listedAtStart;
     private @Nullable Lister lister;
 
     public Archive(ReplicaContext context, ArchiveFormat format, ArchiveState state, Owner owner) {
         this.context = context;
         this.owner = owner;
         catalog = new Catalog(context, state);
+        listedAtStart = catalog.listedCount();
         copies = new LocalCopies(context, format, catalog, owner::segment);
         dayCloser = new DayCloser(context, catalog, copies, this::archivedThroughMs);
         backfill = new Backfill(context, catalog, copies, dayCloser::closeIfDue);
@@ -120,11 +123,18 @@ public final class Archive {
         List<ArchiveState.Day> days = catalog.days().all();
         List<CompletableFuture<ArchivedSegment>> segments = LongStream.range(
                         catalog.days().endSegment(), catalog.rolledCount())
-                .mapToObj(copies::whenHeld)
+                .mapToObj(this::whenSafeToName)
                 .toList();
         return CompletableFuture.allOf(segments.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new ArchiveState(
                         days, segments.stream().map(CompletableFuture::join).toList(), List.of()));
+    }
+
+    /** A file that the last checkpoint named may be lost for good. Waiting for it would only keep the log from being trimmed. */
+    private CompletableFuture<ArchivedSegment> whenSafeToName(long number) {
+        return number < listedAtStart
+                ? CompletableFuture.completedFuture(Objects.requireNonNull(catalog.listed(number)))
+                : copies.whenHeld(number);
     }
 
     /** Later, so that nothing is sent or proposed from within the apply of an entry. */

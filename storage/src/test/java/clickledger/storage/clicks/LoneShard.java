@@ -54,6 +54,9 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
 
     Checkpoint checkpoint;
 
+    /** Files that a checkpoint may name although they are gone. */
+    final List<FileRef> lost = new ArrayList<>();
+
     private final Replica.Factory factory;
     private Replica replica;
 
@@ -181,7 +184,9 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         return CompletableFuture.supplyAsync(
                 () -> {
                     for (FileRef file : next.files()) {
-                        assertThat(files.bytes(file.name())).hasSize((int) file.sizeBytes());
+                        if (!lost.contains(file)) {
+                            assertThat(files.bytes(file.name())).hasSize((int) file.sizeBytes());
+                        }
                     }
                     checkpoint = next;
                     return Done.DONE;

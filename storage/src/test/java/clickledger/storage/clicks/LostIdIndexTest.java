@@ -52,6 +52,24 @@ class LostIdIndexTest {
         assertThat(shard.store(attempts(100 * (STEPS - 3), 100 * STEPS))).containsOnly(ItemStatus.DUPLICATE);
     }
 
+    @Test
+    void checkpointsGoOnAndStillNameAnArchiveFileThatIsLostForGood() {
+        shard.store(attempts(0, 100));
+        shard.settle();
+        long firstIndex = shard.checkpoint.index();
+        shard.checkpoint.files().stream()
+                .filter(file -> file.name().endsWith(".parquet"))
+                .forEach(shard.lost::add);
+        shard.files().delete(shard.lost.getFirst().name());
+        shard.restart();
+
+        shard.store(attempts(100, 200));
+        shard.settle();
+
+        assertThat(shard.checkpoint.index()).isGreaterThan(firstIndex);
+        assertThat(shard.checkpoint.files()).containsAll(shard.lost);
+    }
+
     private Attempt[] attempts(int from, int to) {
         return IntStream.range(from, to)
                 .mapToObj(id -> new Attempt("c" + id, 17, id % 7 + 1, nowMs - id, 250_000, "pub-" + id % 5))
