@@ -11,9 +11,7 @@ public final class NodeJvm {
 
     public static List<String> options(NodeConfig config) {
         List<String> options = new ArrayList<>(tuning(config));
-        WarmStart.ofThisInstallation()
-                .filter(WarmStart::exists)
-                .ifPresent(cache -> options.add("-XX:AOTCache=" + cache.file()));
+        WarmStart.ofThisInstallation().filter(WarmStart::exists).ifPresent(cache -> options.addAll(cache.options()));
         return options;
     }
 

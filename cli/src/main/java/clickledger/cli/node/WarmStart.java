@@ -49,6 +49,11 @@ public record WarmStart(Path file) {
         return Files.isReadable(file);
     }
 
+    /** For a JVM that is to start from it. Unverified, a damaged cache would crash it at every start. */
+    List<String> options() {
+        return List.of("-XX:AOTCache=" + file, "-XX:+VerifySharedSpaces");
+    }
+
     /** For a JVM that is to write down what it did, when it exits. */
     public static List<String> recordingTo(Path recording) {
         return List.of(
