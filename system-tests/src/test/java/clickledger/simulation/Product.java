@@ -36,6 +36,9 @@ final class Product {
     private static Replica.Factory clicks(int node, ArchiveFormat archive) {
         long idBytes = ID_MEMORY_BYTES[node % ID_MEMORY_BYTES.length];
         return new ClickShard.Builder(
-                SegmentedIdIndex.factory(idBytes, idBytes / 8), RunVerdictStore::open, archive, MAX_OUTBOX_BYTES);
+                SegmentedIdIndex.factory(idBytes, idBytes / 8, Runnable::run),
+                RunVerdictStore::open,
+                archive,
+                MAX_OUTBOX_BYTES);
     }
 }

@@ -16,6 +16,7 @@ import clickledger.storage.verdicts.RunVerdictStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
 
 /** Joins each kind of shard's logic with its storage. */
 public final class Replicas {
@@ -30,7 +31,8 @@ public final class Replicas {
                 ClickShard.factory(
                         SegmentedIdIndex.factory(
                                 config.idBytes() / clickReplicasPerNode(config),
-                                config.heapBytes() * 3 / 8 / clickReplicasPerNode(config)),
+                                config.heapBytes() * 3 / 8 / clickReplicasPerNode(config),
+                                ForkJoinPool.commonPool()),
                         RunVerdictStore::open,
                         new ParquetArchive());
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new);

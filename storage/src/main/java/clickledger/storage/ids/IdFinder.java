@@ -6,6 +6,9 @@ import clickledger.core.ids.KnownClick;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ final class IdFinder {
 
     private final Segments segments;
     private final FingerprintTable table;
+    private final Executor readers;
     private final Candidates candidates = new Candidates(AttemptColumns.CAPACITY);
 
     /** For each place that {@link #readFiles} read: its row in its newest candidate. */
@@ -34,7 +38,8 @@ final class IdFinder {
     private long[] hashes = {};
     private long firstUntabled;
 
-    IdFinder(Segments segments, FingerprintTable table) {
+    IdFinder(Segments segments, FingerprintTable table, Executor readers) {
+        this.readers = readers;
         this.segments = segments;
         this.table = table;
     }
@@ -53,7 +58,7 @@ final class IdFinder {
         }
     }
 
-    /** If many of the prepared attempts need files, as when a sender replays old clicks, reads them on all cores. */
+    /** If many of the prepared attempts need files, as when a sender replays old clicks, has the readers share them. */
     void readFiles(AttemptColumns rows) {
         if (candidates.total() < MIN_SHARED_READS) {
             return;
@@ -63,11 +68,16 @@ final class IdFinder {
                 .filter(place ->
                         segments.open().latestRow(hashes[place], rows.array(), rows.start(place)) == RowTable.NO_ROW)
                 .toArray();
-        if (places.length >= MIN_SHARED_READS) {
-            Arrays.stream(places)
-                    .parallel()
-                    .forEach(place -> filedRows[place] = segments.get(candidates.segment(place, 0))
-                            .latestRow(hashes[place], rows.array(), rows.start(place)));
+        if (places.length < MIN_SHARED_READS) {
+            return;
+        }
+        CompletableFuture<?>[] reads = Arrays.stream(places)
+                .mapToObj(place -> CompletableFuture.runAsync(() -> readFile(rows, place), readers))
+                .toArray(CompletableFuture<?>[]::new);
+        try {
+            CompletableFuture.allOf(reads).join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
         }
     }
 
@@ -141,6 +151,11 @@ final class IdFinder {
         boolean within = isWithinHorizon(segment.info().firstStampMs(), stampMs)
                 || isWithinHorizon(segment.stampAt(row), stampMs);
         return new Latest(number, row, within);
+    }
+
+    private void readFile(AttemptColumns rows, int place) {
+        Segment newest = segments.get(candidates.segment(place, 0));
+        filedRows[place] = newest.latestRow(hashes[place], rows.array(), rows.start(place));
     }
 
     private boolean isFiled(long number) {

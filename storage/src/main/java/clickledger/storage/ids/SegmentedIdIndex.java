@@ -18,6 +18,7 @@ import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,13 @@ public final class SegmentedIdIndex implements IdIndex {
     private static final int MAX_UNTABLED = 4;
 
     /** How an index is set up. Tests vary what users can't. */
-    record Settings(int segmentRows, long tableBudgetBytes, long bufferBudgetBytes, IdHash hash, int maxPartLines) {}
+    record Settings(
+            int segmentRows,
+            long tableBudgetBytes,
+            long bufferBudgetBytes,
+            Executor readers,
+            IdHash hash,
+            int maxPartLines) {}
 
     private final int segmentRows;
     private final IdHash hash;
@@ -58,7 +65,7 @@ public final class SegmentedIdIndex implements IdIndex {
         hash = settings.hash();
         segments = new Segments(files, archive, state, settings.bufferBudgetBytes());
         table = new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.maxPartLines());
-        finder = new IdFinder(segments, table);
+        finder = new IdFinder(segments, table, settings.readers());
         lookup = new EntryLookup(hash, segments, finder);
     }
 
@@ -68,12 +75,13 @@ public final class SegmentedIdIndex implements IdIndex {
      * @param tableBudgetBytes for each index's table, off the heap; at 4.5 bytes an id in the horizon it runs at full
      *     speed. Half a byte an id is needed whatever the budget
      * @param bufferBudgetBytes for its rolled segments, on the heap. Three that are unwritten may exceed it
+     * @param readers read files side by side while the loop waits, when a lookup needs many
      */
-    public static Factory factory(long tableBudgetBytes, long bufferBudgetBytes) {
-        return new BudgetedFactory(tableBudgetBytes, bufferBudgetBytes);
+    public static Factory factory(long tableBudgetBytes, long bufferBudgetBytes, Executor readers) {
+        return new BudgetedFactory(tableBudgetBytes, bufferBudgetBytes, readers);
     }
 
-    private record BudgetedFactory(long tableBudgetBytes, long bufferBudgetBytes) implements Factory {
+    private record BudgetedFactory(long tableBudgetBytes, long bufferBudgetBytes, Executor readers) implements Factory {
         @Override
         public IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
             return new SegmentedIdIndex(settings(spec), files, archive, state);
@@ -89,6 +97,7 @@ public final class SegmentedIdIndex implements IdIndex {
                     spec.segmentRows(),
                     tableBudgetBytes,
                     bufferBudgetBytes,
+                    readers,
                     new IdHash(spec.hashKey()),
                     FingerprintTable.DEFAULT_MAX_PART_LINES);
         }

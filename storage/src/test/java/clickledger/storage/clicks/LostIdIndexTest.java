@@ -44,7 +44,10 @@ class LostIdIndexTest {
         assertThat(lost).hasSizeGreaterThan(STEPS);
         lost.forEach(file -> shard.files().delete(file.name()));
 
-        ClickShard.factory(SegmentedIdIndex.factory(1 << 20, 1 << 17), RunVerdictStore::open, new ParquetArchive())
+        ClickShard.factory(
+                        SegmentedIdIndex.factory(1 << 20, 1 << 17, Runnable::run),
+                        RunVerdictStore::open,
+                        new ParquetArchive())
                 .restore(shard.spec(), shard.files(), shard.checkpoint, lost);
 
         assertThat(contents(lost)).containsExactlyElementsOf(before);

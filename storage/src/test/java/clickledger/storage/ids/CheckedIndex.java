@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -58,7 +59,8 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     static SegmentedIdIndex.Settings settings(int segmentRows, long budgetBytes) {
-        return new SegmentedIdIndex.Settings(segmentRows, budgetBytes, budgetBytes / 8, new IdHash(7), 128);
+        return new SegmentedIdIndex.Settings(
+                segmentRows, budgetBytes, budgetBytes / 8, ForkJoinPool.commonPool(), new IdHash(7), 128);
     }
 
     Attempt attempt(String id) {

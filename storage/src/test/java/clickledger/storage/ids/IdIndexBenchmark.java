@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -120,6 +121,7 @@ final class IdIndexBenchmark {
                 1_000_000,
                 BUDGET_BYTES,
                 Runtime.getRuntime().maxMemory() / 8,
+                ForkJoinPool.commonPool(),
                 new IdHash(1),
                 FingerprintTable.DEFAULT_MAX_PART_LINES);
         return new SegmentedIdIndex(settings, files, archive, state);

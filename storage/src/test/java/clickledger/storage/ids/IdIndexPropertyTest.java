@@ -37,8 +37,8 @@ class IdIndexPropertyTest {
     void agreesWhenHashesCollide(long seed) throws Exception {
         // Few lines and few fingerprints, down to one hash for all ids.
         long mask = List.of(0L, 0xE000_0000_0300_0000L, 0xFF80_0000_0000_0000L).get((int) (seed % 3));
-        var settings =
-                new SegmentedIdIndex.Settings(40, seed % 2 * PLENTY, seed % 2 * PLENTY, new IdHash(seed, mask), 128);
+        var settings = new SegmentedIdIndex.Settings(
+                40, seed % 2 * PLENTY, seed % 2 * PLENTY, Runnable::run, new IdHash(seed, mask), 128);
         run(seed, settings, 250, mask == 0 ? 8 : 40, 1_200_000);
     }
 
