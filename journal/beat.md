@@ -43,6 +43,9 @@ Two changes for the collector's sake followed, since at saturation thousands of 
 each pause. A thread now reads one body after another into the same array, which nearly halves what the gateway allocates. A waiting request drops its
 headers, and its rows once they are in a message. One pair of runs of the lone gateway gave 0.92 µs before and 0.82 after.
 
+Native transports don't pay. The lone gateway at 1 million/s took 0.79 µs on NIO, 0.80 on epoll and 0.76 on io_uring, one run each, with
+0.18 to 0.20 of it in the kernel every time. That time is in TCP, not in entering the kernel.
+
 ## The transport
 
 A gateway's rows were encoded as CBOR, wrapped in a second record, and encoded again, which made four or five copies on each side. Long arrays now

@@ -20,9 +20,10 @@ These only fetch the six values.
 | The same, asking for the expected name | 226, 234 | none | The byte reader took 217, 236 beside it |
 | fastjson2 2.0.66 | 167, 202 | 10 of 12: `007`, `5L`, a lone `-`, missing commas | Matches names by a hash alone |
 | DSL-JSON 2.0.2 | 173, 185 | 4 of 12, partly since our loop must check commas itself | Built in 2023; its quick string reader knows no escapes |
+| jsoniter-scala 2.43.0, called from Java | 213, 227 | none | Jackson took 269, 283 beside it. Commas and brackets are left to our code, and it needs Scala's library |
 | simdjson-java 0.4.0 | 449, 496 | none | Its index alone takes 173, 195, but is not public. One value a call, and it needs an incubator module |
 
-Jackson stays. The best of the others saves under 0.1 µs, or 3% of the whole, and would bill a cost of `-`. I had expected simdjson to win
+Jackson stays. The others save under 0.1 µs, or 3% of the whole, and the two quickest take what is not JSON. I had expected simdjson to win
 by a wide margin, and the `char[]` reader to gain by not copying strings and numbers.
 
 The product's reader also checks, routes and packs each click. It took 382 to 397 at best, and 352 to 376 side by side once UUIDs were

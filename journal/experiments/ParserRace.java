@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.alibaba.fastjson2.JSONReader;
 import com.alibaba.fastjson2.util.Fnv;
 import com.dslplatform.json.*;
+import com.github.plokhotnyuk.jsoniter_scala.core.JsonValueCodec;
+import com.github.plokhotnyuk.jsoniter_scala.core.ReaderConfig$;
+import com.github.plokhotnyuk.jsoniter_scala.core.package$;
 import java.lang.management.ManagementFactory;
 import java.util.*;
 import org.simdjson.JsonValue;
@@ -173,6 +176,30 @@ public class ParserRace {
         return simd.parse(body, body.length).getSize();
     }
 
+    static final JsonValueCodec<Long> SCALA = new JsonValueCodec<>() {
+        public Long nullValue() { return 0L; }
+        public void encodeValue(Long value, com.github.plokhotnyuk.jsoniter_scala.core.JsonWriter out) {}
+        public Long decodeValue(com.github.plokhotnyuk.jsoniter_scala.core.JsonReader in, Long unused) {
+            long sum = 0;
+            in.isNextToken((byte) '[');
+            do {
+                if (!in.isNextToken((byte) '{')) in.decodeError("expected an object");
+                int field = 0;
+                do {
+                    if (!in.isCharBufEqualsTo(in.readKeyAsCharBuf(), NAMES.get(field++))) in.decodeError("another name");
+                    boolean string = in.isNextToken((byte) '"');
+                    in.rollbackToken();
+                    sum += string ? in.readString(null).charAt(0) : in.readLong();
+                } while (in.isNextToken((byte) ','));
+                if (!in.isCurrentToken((byte) '}')) in.objectEndOrCommaError();
+            } while (in.isNextToken((byte) ','));
+            return sum;
+        }
+    };
+    static long jsoniter(byte[] body) {
+        return package$.MODULE$.readFromArray(body, ReaderConfig$.MODULE$, SCALA);
+    }
+
     static final JsonReader<Object> DSL = new DslJson<>().newReader();
     static long dsl(byte[] body) throws Exception {
         long sum = 0;
@@ -198,6 +225,7 @@ public class ParserRace {
             case "charsexp" -> ParserRace::charsExpected;
             case "cbor" -> ParserRace::cbor;
             case "binary" -> ParserRace::binary;
+            case "jsoniter" -> ParserRace::jsoniter;
             case "fastjson" -> ParserRace::fastjson;
             case "simdjson" -> ParserRace::simdjson;
             case "simdtape" -> ParserRace::simdTape;
