@@ -60,6 +60,8 @@ class FixtureTest {
 
             // 200 and 100 clicks; one of them void; one more that a void had waited for; one reinstated from before.
             assertThat(row(sealTheOpenDay(cluster), "clicks", "cost_micros")).isEqualTo("300 " + 300 * 12_345);
+            Path files = folder.resolve("node-1/data/click-0/files");
+            eventually().untilAsserted(() -> assertThat(files).isDirectoryNotContaining("glob:**.rows"));
         }
     }
 

@@ -7,10 +7,12 @@ import clickledger.core.ids.KnownClick;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ final class Segments {
 
     /** Those that the newest durable checkpoint names, if 0.1.0 wrote it. */
     private List<RowsFile> rowsFiles;
+
+    /** Deleted one for each entry, since there may be hundreds and each takes some 10 ms. */
+    private final Queue<String> obsoleteRowsFiles = new ArrayDeque<>();
 
     Segments(FileStore store, ArchivedRows archive, IndexState state, long bufferBudgetBytes) {
         this.store = store;
@@ -131,6 +136,9 @@ final class Segments {
 
     void expire(long stampMs) {
         nowMs = stampMs;
+        if (!obsoleteRowsFiles.isEmpty()) {
+            store.delete(obsoleteRowsFiles.remove());
+        }
         while (firstLive < open.number() && get(firstLive).info().lastStampMs() < stampMs - ClickRules.HORIZON_MS) {
             get(firstLive++).leaveHorizon();
         }
@@ -152,7 +160,7 @@ final class Segments {
     }
 
     void saved(long firstInCheckpoint) {
-        rowsFiles.forEach(rows -> store.delete(rows.file().ref().name()));
+        rowsFiles.forEach(rows -> obsoleteRowsFiles.add(rows.file().ref().name()));
         rowsFiles = List.of();
         for (; firstSaved < firstInCheckpoint; firstSaved++) {
             store.delete(Formats.locatorName(firstSaved));
