@@ -70,3 +70,21 @@ and sustained. The figures are those of the two hot phases, in which the viral a
 Load and CPU part at every rate. **Lag and checkpoint time don't part at any rate that this machine reaches**, and the unsalted home shard is even fresher, because it fills its 64 MiB of pending
 deltas and publishes early. A checkpoint holds entries and not clicks, and the viral ad makes the same few entries either way. `LedgerBenchmark` gives 118 ns a row for the unsalted home shard's traffic, so its one
 publishing thread would fall behind at about 8 million rows a second. By extrapolation that is a cluster taking 14 million attempts a second, if the leader's network allows it.
+
+## Summing without choosing
+
+At 2.3 million attempts a second, voting, summing and packing took 4.4% of all CPU, since three replicas do it for every click. Each click was hashed twice, once to ask whether its
+ad is hot and once to find its sum. A small table answers both at once: a key keeps its slot until another takes it, so hot keys are summed because they are hot. It needs no threshold and no branch, and
+it also catches the next few hundred ads, which the sketch called cold. The sketch now only names hot ads for operators, from a sample. Entries of format 1 still take the old way, so that they
+replay to the same batches. The figures above are from before this change.
+
+`OpenBatchBenchmark`, thread CPU time, both at once on a busy machine:
+
+| ns and rows a change | sketch, then sum | table of 4,096 |
+|---|---|---|
+| Default traffic, 380,000 changes a batch | 42, 0.48 | 20, 0.38 |
+| The same, 40,000 | 42, 0.49 | 20, 0.40 |
+| Flat, no viral ad | 70, 1.00 | 37, 1.00 |
+| `all`, which has an exact table in both, 100,000 | 52, 0.30 | 27, 0.30 |
+
+The last two rows show that much of the gain is not the table's, but comes from the sampled sketch and from writing a row's usual middle bytes without measuring them.

@@ -131,6 +131,7 @@ final class ClickMachine {
         }
         Findings findings = writes.findings();
         lastWasFormat1 = findings == null;
+        batch.setFormat1(lastWasFormat1);
         if (findings == null || !holdsNow(findings)) {
             findings = lookUp(attempts.get(), writes.verdicts(), Map.of(), stampMs());
         }

@@ -51,9 +51,22 @@ public final class DeltaRows {
             long costMicros) {
         rows.writeUnsigned(advertiserId);
         rows.writeUnsigned(adId);
-        rows.writeUnsigned(minute);
-        rows.writeSigned((long) (billingPeriod - minute / DAY_MINUTES) << KIND_BITS | kind);
-        rows.writeUnsigned(count);
+        long periodAndKind = (long) (billingPeriod - minute / DAY_MINUTES) << KIND_BITS | kind;
+        if (minute >>> 21 != 0 && (minute >>> 28 | periodAndKind >>> 6 | count >>> 7) == 0) {
+            // The usual lengths, of four bytes, one and one, for which no integer has to be measured.
+            int at = rows.extend(6);
+            byte[] bytes = rows.array();
+            bytes[at] = (byte) (minute | 0x80);
+            bytes[at + 1] = (byte) (minute >>> 7 | 0x80);
+            bytes[at + 2] = (byte) (minute >>> 14 | 0x80);
+            bytes[at + 3] = (byte) (minute >>> 21);
+            bytes[at + 4] = (byte) (periodAndKind << 1);
+            bytes[at + 5] = (byte) count;
+        } else {
+            rows.writeUnsigned(minute);
+            rows.writeSigned(periodAndKind);
+            rows.writeUnsigned(count);
+        }
         rows.writeUnsigned(costMicros);
     }
 

@@ -12,29 +12,26 @@ import java.util.List;
  * The changes since the last batch closed, as one part for each ledger shard. A cold ad's change is a row of its own.
  * A hot ad's is added to this shard's partial count, so its salt is the shard's range of click partitions. Either
  * way the ledger adds what arrives, so an ad may turn hot or cold between any two clicks.
+ *
+ * <p>A part's size decides where a batch ends, so what is summed here is part of the log's format.
  */
 public final class OpenBatch {
     /** The rest of a part's limit is for the partial counts, which join it at the close. */
     private static final int FULL_PART_BYTES = DeltaBatch.MAX_ROW_BYTES / 3;
 
-    private static final int HELD = 256;
+    private static final int SLOT_BITS = 12;
+
+    /** The sketch only tells operators the hot ads, and this many changes of each batch are enough for that. */
+    private static final int SAMPLED_CHANGES = 4096;
 
     private final ClusterSpec.Salting salting;
     private final HeavyHitters heavyHitters;
     private final PartialCounts partials = new PartialCounts();
     private final ByteWriter[] parts;
 
-    // Changes that are not sorted yet, and their places by where they go.
-    private final long[] advertiserIds = new long[HELD];
-    private final long[] adIds = new long[HELD];
-    private final int[] minutes = new int[HELD];
-    private final int[] periods = new int[HELD];
-    private final int[] kinds = new int[HELD];
-    private final long[] costsMicros = new long[HELD];
-    private final int[] salted = new int[HELD];
-    private final int[] unsalted = new int[HELD];
-    private int held;
-
+    private final RecentSums recent;
+    private boolean format1;
+    private int changes;
     private boolean full;
     private long saltedChanges;
     private long rows;
@@ -45,34 +42,42 @@ public final class OpenBatch {
         this.saltedChanges = saltedChanges;
         this.rows = rows;
         salting = spec.salting();
+        // Small segments, as in tests and simulations, get as few slots, so that sums are displaced there too.
+        int segmentBits = Integer.SIZE - Integer.numberOfLeadingZeros(spec.segmentRows());
+        recent = new RecentSums(Math.clamp(segmentBits - 3, 1, SLOT_BITS), this::appendRecent);
         parts = new ByteWriter[spec.ledgerShards()];
         for (int i = 0; i < parts.length; i++) {
             parts[i] = new ByteWriter(64);
         }
     }
 
-    /** Adds one change, by the next call of any other method. {@code kind} is one of {@link DeltaRows}'s. */
+    /** Says whether the changes that follow come from an entry of format 1, in which the sketch picks the hot ads. */
+    public void setFormat1(boolean format1) {
+        this.format1 = format1;
+    }
+
+    /** Adds one change. {@code kind} is one of {@link DeltaRows}'s. */
     public void add(long advertiserId, long adId, int minute, int billingPeriod, int kind, long costMicros) {
-        if (held == HELD) {
-            sortHeld();
+        boolean sampled = format1 || changes++ < SAMPLED_CHANGES;
+        boolean leads = sampled && heavyHitters.vote(advertiserId, adId) >= HeavyHitters.HOT_LEAD;
+        if (salting == ClusterSpec.Salting.HOT && !format1) {
+            recent.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
+        } else if (salting == ClusterSpec.Salting.ALL || (salting == ClusterSpec.Salting.HOT && leads)) {
+            partials.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
+            saltedChanges++;
+        } else {
+            append(advertiserId, adId, PartialCounts.slice(minute, billingPeriod, kind), 1, costMicros);
         }
-        advertiserIds[held] = advertiserId;
-        adIds[held] = adId;
-        minutes[held] = minute;
-        periods[held] = billingPeriod;
-        kinds[held] = kind;
-        costsMicros[held++] = costMicros;
     }
 
     /** Whether to close the batch now. A few thousand more changes would still fit. */
     public boolean isFull() {
-        sortHeld();
-        return full;
+        return full || partials.isFull() || recent.isFull();
     }
 
     /** Gives the parts, in the order of the ledger shards, and starts the next batch. */
     public List<DeltaBatch> close(long number, long throughMs, long endPosition) {
-        sortHeld();
+        recent.drain();
         partials.drainTo(this::append);
         List<DeltaBatch> closed = new ArrayList<>(parts.length);
         for (ByteWriter part : parts) {
@@ -80,49 +85,34 @@ public final class OpenBatch {
             part.truncate(0);
         }
         full = false;
+        changes = 0;
         return closed;
     }
 
     public long saltedChanges() {
-        sortHeld();
         return saltedChanges;
     }
 
     public long rows() {
-        sortHeld();
         return rows;
     }
 
-    /** Whether an ad is hot can't be predicted, so the changes are sorted without a branch, and then taken by kind. */
-    private void sortHeld() {
-        long leastLead = switch (salting) {
-            case ALL -> 0;
-            case HOT -> HeavyHitters.HOT_LEAD;
-            case NONE -> Long.MAX_VALUE;
-        };
-        int unsaltedCount = 0;
-        for (int i = 0; i < held; i++) {
-            salted[i - unsaltedCount] = i;
-            unsalted[unsaltedCount] = i;
-            // The sketch runs in every mode, so that operators see the hot ads whatever is done about them.
-            unsaltedCount += (int) ((heavyHitters.vote(advertiserIds[i], adIds[i]) - leastLead) >>> (Long.SIZE - 1));
-        }
-        for (int n = 0; n < unsaltedCount; n++) {
-            int i = unsalted[n];
-            append(advertiserIds[i], adIds[i], minutes[i], periods[i], kinds[i], 1, costsMicros[i]);
-        }
-        for (int n = 0; n < held - unsaltedCount; n++) {
-            int i = salted[n];
-            partials.add(advertiserIds[i], adIds[i], minutes[i], periods[i], kinds[i], costsMicros[i]);
-        }
-        full |= partials.isFull();
-        saltedChanges += held - unsaltedCount;
-        held = 0;
+    private void appendRecent(long advertiserId, long adId, long slice, long count, long costMicros) {
+        saltedChanges += count & ((1 - count) >> (Long.SIZE - 1));
+        append(advertiserId, adId, slice, count, costMicros);
     }
 
-    private void append(long advertiserId, long adId, int minute, int period, int kind, long count, long costMicros) {
+    private void append(long advertiserId, long adId, long slice, long count, long costMicros) {
         ByteWriter part = parts[Partitions.shardOf(Partitions.ofAdvertiser(advertiserId), parts.length)];
-        DeltaRows.append(part, advertiserId, adId, minute, period, kind, count, costMicros);
+        DeltaRows.append(
+                part,
+                advertiserId,
+                adId,
+                PartialCounts.minuteOf(slice),
+                PartialCounts.periodOf(slice),
+                PartialCounts.kindOf(slice),
+                count,
+                costMicros);
         full |= part.size() >= FULL_PART_BYTES;
         rows++;
     }

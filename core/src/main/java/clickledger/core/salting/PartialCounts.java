@@ -7,7 +7,7 @@ import java.util.Arrays;
 final class PartialCounts {
     /** Receives one sum. */
     interface Sink {
-        void accept(long advertiserId, long adId, int minute, int period, int kind, long count, long costMicros);
+        void accept(long advertiserId, long adId, long slice, long count, long costMicros);
     }
 
     private static final int MAX_KEYS = 1 << 17;
@@ -32,8 +32,25 @@ final class PartialCounts {
     private int keys;
     private int changes;
 
+    /** A window, a billing period and a kind, in one word. */
+    static long slice(int minute, int period, int kind) {
+        return ((long) minute << 32) | Integer.toUnsignedLong((period << 2) | kind);
+    }
+
+    static int minuteOf(long slice) {
+        return (int) (slice >> 32);
+    }
+
+    static int periodOf(long slice) {
+        return (int) slice >> 2;
+    }
+
+    static int kindOf(long slice) {
+        return (int) slice & 3;
+    }
+
     void add(long advertiserId, long adId, int minute, int period, int kind, long costMicros) {
-        long slice = ((long) minute << 32) | Integer.toUnsignedLong((period << 2) | kind);
+        long slice = slice(minute, period, kind);
         int slot = slotOf(advertiserId, adId, slice);
         int at = (slots[slot] - 1) * SUM_LONGS;
         if (at < 0) {
@@ -60,11 +77,7 @@ final class PartialCounts {
 
     void drainTo(Sink sink) {
         for (int at = 0; at < keys * SUM_LONGS; at += SUM_LONGS) {
-            long slice = sums[at + SLICE];
-            int minute = (int) (slice >> 32);
-            int low = (int) slice;
-            sink.accept(
-                    sums[at + ADVERTISER], sums[at + AD], minute, low >> 2, low & 3, sums[at + COUNT], sums[at + COST]);
+            sink.accept(sums[at + ADVERTISER], sums[at + AD], sums[at + SLICE], sums[at + COUNT], sums[at + COST]);
         }
         if (keys > 0) {
             Arrays.fill(slots, 0);

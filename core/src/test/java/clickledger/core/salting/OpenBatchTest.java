@@ -2,6 +2,7 @@ package clickledger.core.salting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.io.ByteWriter;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.model.BillingCalendar;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class OpenBatchTest {
@@ -29,9 +31,10 @@ class OpenBatchTest {
     private final Map<Slice, BigInteger> received = new HashMap<>();
 
     @ParameterizedTest
-    @EnumSource(Salting.class)
-    void sumsAreExactWhileAdsTurnHotAndCold(Salting salting) {
+    @CsvSource({"HOT,false", "HOT,true", "ALL,false", "NONE,false"})
+    void sumsAreExactWhileAdsTurnHotAndCold(Salting salting, boolean format1) {
         OpenBatch batch = batch(salting);
+        batch.setFormat1(format1);
         Map<Slice, BigInteger> added = new HashMap<>();
         for (int tick = 0; tick < 60; tick++) {
             for (int i = 0; i < 3000; i++) {
@@ -48,7 +51,7 @@ class OpenBatchTest {
         assertThat(received).isEqualTo(added);
         switch (salting) {
             case NONE -> assertThat(batch.rows()).isEqualTo(180_000);
-            case HOT -> assertThat(batch.saltedChanges()).isBetween(70_000L, 74_000L);
+            case HOT -> assertThat(batch.saltedChanges()).isBetween(format1 ? 70_000L : 66_000L, 74_000L);
             case ALL -> assertThat(batch.saltedChanges()).isEqualTo(180_000);
         }
     }
@@ -66,6 +69,24 @@ class OpenBatchTest {
         }
         receive(batch.close(0, 0, 0));
         assertThat(received.values()).containsExactly(packed(1, MAX_COST_MICROS).multiply(BigInteger.valueOf(clicks)));
+    }
+
+    @Test
+    void rowsOfUsualAndUnusualLengthsComeBackUnchanged() {
+        for (int minute : new int[] {0, (1 << 21) - 1, 1 << 21, MINUTE, (1 << 28) - 1, 1 << 28}) {
+            for (int laterDays : new int[] {-1, 0, 15, 16}) {
+                for (long count : new long[] {1, 127, 128}) {
+                    ByteWriter packed = new ByteWriter(1);
+                    int period = minute / 1440 + laterDays;
+                    DeltaRows.append(packed, 1, 2, minute, period, DeltaRows.REINSTATE, count, 5);
+                    DeltaRows row = new DeltaRows(packed.toArray());
+
+                    assertThat(row.next()).isTrue();
+                    assertThat(List.of(row.minute(), row.billingPeriod(), row.kind(), row.count(), row.costMicros()))
+                            .isEqualTo(List.of(minute, period, DeltaRows.REINSTATE, count, 5L));
+                }
+            }
+        }
     }
 
     @Test
@@ -91,7 +112,7 @@ class OpenBatchTest {
     private OpenBatch batch(Salting salting) {
         BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, 0, 0);
         return new OpenBatch(
-                new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, 1000), sketch, 0, 0);
+                new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, 8000), sketch, 0, 0);
     }
 
     private void receive(List<DeltaBatch> parts) {
