@@ -1,6 +1,7 @@
 package clickledger.cluster.config;
 
 import clickledger.core.model.ClusterSpec;
+import clickledger.storage.disk.DirectFile;
 import clickledger.storage.disk.Durable;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
@@ -70,19 +71,25 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
     }
 
     /** Refuses settings that are right in themselves, but can't work on this machine. It creates the data folder. */
-    public void checkOnThisMachine() {
+    public void checkOnThisMachine() throws IOException {
         if (heapBytes() > machineMemoryBytes()) {
             throw new ConfigException("setting " + Setting.MEMORY_HEAP.name() + " is more than this machine's "
                     + (machineMemoryBytes() >> 20) + "m");
         }
-        String unusable = "setting " + Setting.DATA_DIR.name() + " is " + dataDir() + ", which this user cannot ";
+        String unusable = "setting " + Setting.DATA_DIR.name() + " is " + dataDir() + ", ";
+        Path probe;
         try {
             Durable.createDirectories(dataDir());
+            probe = Files.createTempFile(dataDir(), "probe", null);
         } catch (IOException _) {
-            throw new ConfigException(unusable + "create");
+            throw new ConfigException(unusable + "which this user cannot create or write to");
         }
-        if (!Files.isWritable(dataDir())) {
-            throw new ConfigException(unusable + "write to");
+        try {
+            DirectFile.openToRead(probe).close();
+        } catch (IOException _) {
+            throw new ConfigException(unusable + "whose file system has no direct I/O; use one such as ext4 or XFS");
+        } finally {
+            Files.delete(probe);
         }
     }
 
