@@ -49,6 +49,7 @@ class LostDiskTest {
         new Scenario("hard-case-old", 303).check(trial -> {
             confirmWithoutC(trial);
             Path old = copy(trial, B, trial.machines.node(B).dataDir());
+            trial.clients.awaitEntriesInEveryShard(trial.endpoint(A));
             trial.expectService(A, B);
             trial.machines.kill(B);
             Disks.mirror(old, trial.machines.node(B).dataDir());
@@ -56,7 +57,7 @@ class LostDiskTest {
         });
     }
 
-    /** The copy is of a running node, and lacks only its last moments. */
+    /** The copy is of a running node, and lacks only its last moments. A replica that lacked nothing could serve. */
     @Test
     void aBarelyOldDiskMakesNoMajorityWithANodeThatLags() throws Exception {
         new Scenario("hard-case-barely-old", 305).check(trial -> {
@@ -65,6 +66,7 @@ class LostDiskTest {
             trial.machines.pause(B);
             Disks.mirror(trial.machines.node(B).dataDir(), old);
             trial.machines.resume(B);
+            trial.clients.awaitEntriesInEveryShard(trial.endpoint(A));
             trial.clients.awaitConfirmations(A);
             trial.machines.kill(B);
             Disks.mirror(old, trial.machines.node(B).dataDir());

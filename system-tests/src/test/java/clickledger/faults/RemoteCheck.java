@@ -48,11 +48,11 @@ public final class RemoteCheck {
                 aftermath.extents().forEach(System.out::println);
                 aftermath.statements().forEach(day -> System.out.println(day.period() + " " + day.invoiced()));
                 findings = Findings.of(clients.history(), aftermath);
+                System.out.println("seed " + arguments[1] + ": " + findings);
             } finally {
                 clients.history().save(out.resolve("history.txt.gz"));
             }
         }
-        System.out.println("seed " + arguments[1] + ": " + findings);
         System.exit(findings.broken().isEmpty() ? 0 : 1);
     }
 

@@ -109,6 +109,13 @@ public final class Recorder implements AutoCloseable {
         await("ends a write", endedSinceNs, sinceNs, nodes);
     }
 
+    /** Waits until the watermark passes the present, for which every click and ledger shard must commit a new entry. */
+    public void awaitEntriesInEveryShard(Endpoint endpoint) {
+        long nowMs = time.latestMs();
+        time.tick(endpoint);
+        Patience.until("the watermark passes " + nowMs, () -> watcher.status(endpoint) > nowMs);
+    }
+
     public void awaitSealed(LocalDate period) {
         Patience.until(period + " is sealed", () -> watcher.periods(any()).contains(period));
     }
