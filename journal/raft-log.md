@@ -42,15 +42,21 @@ Zeros ahead came back for small syncs only. They made a sync of 4 to 120 KB abou
 
 ## Results
 
-Cores over three nodes in `clickledger bench`, single runs while other work loaded the machine.
+Other work loaded the machine, on which the old entry took 3.0 ms when quiet. Threads are in cores over three nodes, from single runs of
+`clickledger bench`.
 
 | | Ratis's log | ours |
 |---|---|---|
+| A 50 KB entry over three replicas, all threads, ms ([EntryCost](experiments/EntryCost.java), medians of three) | 3.8 (3.4 to 4.2) | 2.5 (2.5 to 2.6) |
 | Log and Ratis threads at 1 million/s | 0.70 | 0.35 |
 | The same at 250,000/s | 0.40 | 0.26 |
 | p99 through the minute of a kill | 296 ms | 51 ms |
 
 The last row's first figure is the release's, from a quiet machine. The second also owes to a pre-touched heap, and to followers that stand in turn after 330 ms. Ratis's timer took 300 to 1,000.
+
+The aim of 1 ms an entry is missed. Of the 2.5, the network threads take 1.3, the logs 0.8 and the replicas' loops 0.3, mostly in
+wake-ups and cold caches. At 1.5 million/s the logs take 0.15 µs an attempt. In 27 s at that rate, 34 log writes or syncs took over 15 ms
+and none over 40, so the log is not what makes the tail there.
 
 ## What lost
 
@@ -85,3 +91,9 @@ safe as any vote; a removed member can't use it to disturb a group, because it i
 
 On 0.1.0 a third stall was seen in a fault test: a newcomer was wiped while it caught up, and no later change was accepted. Ratis gives
 up on such a newcomer only after half a second with nothing to commit. The usual commits no longer pass through it, so it now does.
+
+## A test for the glue
+
+All three of 0.1.0's late bugs were races that whole-node fault tests met only now and then. `RaftChaosTest` runs five bare members
+that change leader or voters several times a second, under lost, late and repeated messages. It catches a planted commit by a minority.
+It missed a planted read without a majority until half of its faults were aimed at the leader. Ratis's threads keep it from being seeded.

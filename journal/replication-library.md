@@ -1,5 +1,7 @@
 # The replication library
 
+The log, the commits and the election timer have since become ours: see [a log of our own](raft-log.md).
+
 ## The problem
 
 A click may be confirmed only once it is synced on a majority, at well under 3 µs of CPU, and confirmations must resume within

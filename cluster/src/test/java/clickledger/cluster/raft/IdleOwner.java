@@ -1,7 +1,7 @@
 package clickledger.cluster.raft;
 
 /** An owner that applies nothing and heeds nothing. */
-final class IdleOwner implements RaftOwner {
+class IdleOwner implements RaftOwner {
     @Override
     public void committed() {}
 

@@ -2,25 +2,16 @@ package clickledger.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.cluster.identity.Mark;
-import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.identity.PeerId;
-import clickledger.cluster.net.Transport;
 import clickledger.core.replica.Request;
-import clickledger.core.replica.ShardId;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -28,51 +19,52 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three members with no host. Holding the lock of a member's mark stalls its log just as its disk would. */
+/** Three members, and a leader that stays. */
 class RaftGroupTest {
-    private static final ShardId SHARD = ShardId.click(0);
     private static final List<PeerId> VOTERS = List.of(new PeerId(1, 1), new PeerId(2, 2), new PeerId(3, 3));
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
-    private final List<Node> nodes = new ArrayList<>();
-    private volatile Node leader;
-    private List<Node> followers;
+    private final List<TestMember> nodes = new ArrayList<>();
+    private volatile TestMember leader;
+    private List<TestMember> followers;
 
     @BeforeEach
     void start(@TempDir Path root) throws IOException {
         for (PeerId voter : VOTERS) {
-            nodes.add(new Node(voter, Files.createDirectory(root.resolve(voter.toString()))));
+            nodes.add(new TestMember(voter, VOTERS, root, this::send, threads));
         }
-        for (Node node : nodes) {
-            node.member.start();
+        for (TestMember node : nodes) {
+            node.start(new IdleOwner());
         }
-        leader = await().until(() -> nodes.stream().filter(Node::leads).toList(), leaders -> leaders.size() == 1)
+        leader = await().until(
+                        () -> nodes.stream()
+                                .filter(node -> node.raft.division.getInfo().isLeaderReady())
+                                .toList(),
+                        leaders -> leaders.size() == 1)
                 .getFirst();
         followers = nodes.stream().filter(node -> !node.equals(leader)).toList();
-        await().until(() -> nodes.stream().allMatch(node -> node.member.syncedIndex() == leader.member.commitIndex()));
+        await().until(() -> nodes.stream().allMatch(node -> node.raft.syncedIndex() == leader.raft.commitIndex()));
     }
 
     @AfterEach
     void stop() throws IOException {
-        for (Node node : nodes) {
-            node.member.close();
-            node.network.close();
-            node.marks.close();
+        for (TestMember node : nodes) {
+            node.close();
         }
         threads.shutdown();
     }
 
     @Test
     void anEntryIsCommittedWhicheverOneDiskStalls() {
-        for (Node stalled : nodes) {
+        for (TestMember stalled : nodes) {
             synchronized (stalled.mark) {
                 long index = propose(new byte[100]);
 
-                await().until(() -> leader.member.commitIndex() == index);
-                assertThat(stalled.member.syncedIndex()).isLessThan(index);
-                await().until(stalled.member::isDiskStalled);
+                await().until(() -> leader.raft.commitIndex() == index);
+                assertThat(stalled.raft.syncedIndex()).isLessThan(index);
+                await().until(stalled.raft::isDiskStalled);
             }
-            await().until(() -> stalled.member.syncedIndex() == leader.member.commitIndex());
+            await().until(() -> stalled.raft.syncedIndex() == leader.raft.commitIndex());
         }
     }
 
@@ -83,10 +75,10 @@ class RaftGroupTest {
             synchronized (followers.getFirst().mark) {
                 index = propose(new byte[100]);
 
-                await().until(() -> followers.getLast().member.syncedIndex() == index);
-                await().during(Duration.ofMillis(500)).until(() -> leader.member.commitIndex() < index);
+                await().until(() -> followers.getLast().raft.syncedIndex() == index);
+                await().during(Duration.ofMillis(500)).until(() -> leader.raft.commitIndex() < index);
             }
-            await().until(() -> leader.member.commitIndex() == index);
+            await().until(() -> leader.raft.commitIndex() == index);
         }
     }
 
@@ -95,11 +87,11 @@ class RaftGroupTest {
         byte[] proposal = {1, 2, 3};
         long index = propose(proposal);
 
-        for (Node node : nodes) {
-            await().until(() -> node.member.commitIndex() == index);
+        for (TestMember node : nodes) {
+            await().until(() -> node.raft.commitIndex() == index);
             LogEntry entry = null;
             for (long next = 0; next <= index; next++) {
-                entry = node.member.take(next);
+                entry = node.raft.take(next);
             }
             assertThat(((LogEntry.Data) entry).bytes()).isSameAs(proposal);
         }
@@ -111,19 +103,19 @@ class RaftGroupTest {
         List<PeerId> wanted = new ArrayList<>(VOTERS);
         wanted.add(new PeerId(followers.getFirst().id.node(), 99));
 
-        CompletableFuture<Boolean> change = leader.member.leadership().changeVoters(VOTERS, wanted);
+        CompletableFuture<Boolean> change = leader.raft.leadership().changeVoters(VOTERS, wanted);
 
         await().until(() -> {
             propose(new byte[100]);
             return change.isDone();
         });
         assertThat(change.join()).isFalse();
-        assertThat(leader.member.voters().current()).containsExactlyInAnyOrderElementsOf(VOTERS);
+        assertThat(leader.raft.voters().current()).containsExactlyInAnyOrderElementsOf(VOTERS);
     }
 
     private long propose(byte[] entry) {
-        long index = leader.member.commitIndex() + 1;
-        assertThat(leader.member.propose(leader.member.term(), 0, entry)).isTrue();
+        long index = leader.raft.commitIndex() + 1;
+        assertThat(leader.raft.propose(leader.raft.term(), 0, entry)).isTrue();
         return index;
     }
 
@@ -131,50 +123,12 @@ class RaftGroupTest {
         return Awaitility.await().pollInterval(Duration.ofMillis(10)).atMost(Duration.ofSeconds(30));
     }
 
-    private final class Node implements Transport {
-        final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new ConcurrentHashMap<>();
-        final PeerId id;
-        final MarkFile marks;
-        final MarkFile.Slot mark;
-        final RaftNetwork network;
-        final RaftMember member;
-
-        Node(PeerId id, Path home) throws IOException {
-            this.id = id;
-            marks = new MarkFile(home, List.of(SHARD));
-            mark = marks.slot(SHARD);
-            mark.reset(new Mark(id.incarnation(), 0, -1));
-            LogFolder folder = new LogFolder(home.resolve("log"), SHARD);
-            network = new RaftNetwork(this, threads);
-            var origin = new RaftMember.Origin(id, VOTERS, folder, folder.recover(null, mark), null, mark);
-            member = new RaftMember(network, SHARD, origin, new IdleOwner());
+    private CompletableFuture<?> send(int fromNode, int toNode, Request<?> request) {
+        // A busy machine must not bring a new term, which would need the stalled marks.
+        if (leader != null && request instanceof RaftCall call && call.kind() == RaftCall.Kind.VOTE) {
+            return new CompletableFuture<>();
         }
-
-        boolean leads() {
-            return member.division.getInfo().isLeaderReady();
-        }
-
-        @Override
-        public int self() {
-            return id.node();
-        }
-
-        @Override
-        @SuppressWarnings("unchecked")
-        public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
-            // A busy machine must not bring a new term, which would need the stalled marks.
-            if (leader != null && request instanceof RaftCall call && call.kind() == RaftCall.Kind.VOTE) {
-                return new CompletableFuture<R>().orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
-            }
-            var handler = nodes.get(node - 1).handlers.get(request.getClass());
-            return CompletableFuture.completedFuture(request)
-                    .thenComposeAsync(sent -> (CompletableFuture<R>) handler.apply(self(), sent), threads)
-                    .orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
-        }
-
-        @Override
-        public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
-            handlers.put(type, (from, request) -> handler.handle(from, type.cast(request)));
-        }
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(sent -> nodes.get(toNode - 1).receive(fromNode, sent), threads);
     }
 }
