@@ -88,3 +88,6 @@ replay to the same batches. The figures above are from before this change.
 | `all`, which has an exact table in both, 100,000 | 52, 0.30 | 27, 0.30 |
 
 The last two rows show that much of the gain is not the table's, but comes from the sampled sketch and from writing a row's usual middle bytes without measuring them.
+
+The cluster gained less than that. At 2.3 million attempts a second, the profile's share for turning clicks into rows went from 0.18 µs an attempt to 0.14, because a shard's other work pushes the table out of the
+cache between two entries. Taking changes in blocks, and fetching a block's slots first, brought it to 0.11 (one run each). The benchmark showed no difference for that step, even after we made it evict the caches.

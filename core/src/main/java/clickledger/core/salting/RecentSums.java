@@ -18,14 +18,22 @@ final class RecentSums {
     private static final int COST = 4;
     private static final int SUM_LONGS = 5;
 
-    private static final int MAX_DISPLACED = 128;
+    private static final int BLOCK_CHANGES = 128;
 
     private final PartialCounts.Sink sink;
     private final int slotBits;
     private final long[] slots;
-    private final long[] displaced = new long[MAX_DISPLACED * SUM_LONGS];
-    private int displacedEnd;
+
+    /** Changes that wait for their turn, each as a sum. Its turn leaves in its place the sum that it displaced. */
+    private final long[] block = new long[BLOCK_CHANGES * SUM_LONGS];
+
+    private final int[] places = new int[BLOCK_CHANGES];
+    private int held;
     private int changes;
+
+    /** Keeps the compiler from dropping the loads that fetch a block's slots. */
+    @SuppressWarnings("unused")
+    private long fetched;
 
     RecentSums(int slotBits, PartialCounts.Sink sink) {
         this.slotBits = slotBits;
@@ -33,22 +41,18 @@ final class RecentSums {
         slots = new long[SUM_LONGS << slotBits];
     }
 
-    /** Whether the slot has this key can't be predicted, so its sum is always copied out, and kept or not with masks. */
     void add(long advertiserId, long adId, int minute, int period, int kind, long costMicros) {
         long slice = PartialCounts.slice(minute, period, kind);
         long hash =
                 advertiserId * 0xC2B2_AE3D_27D4_EB4FL + adId * 0x9E37_79B9_7F4A_7C15L + slice * 0xD6E8_FEB8_6659_FD93L;
-        int at = (int) (hash >>> (Long.SIZE - slotBits)) * SUM_LONGS;
-        int out = displacedEnd;
-        long difference = (swap(at, out, ADVERTISER, advertiserId) ^ advertiserId)
-                | (swap(at, out, AD, adId) ^ adId)
-                | (swap(at, out, SLICE, slice) ^ slice);
-        long other = (difference | -difference) >> (Long.SIZE - 1);
-        long count = swap(at, out, COUNT, (slots[at + COUNT] & ~other) + 1);
-        swap(at, out, COST, (slots[at + COST] & ~other) + costMicros);
-        displacedEnd = out + (int) (SUM_LONGS & other & (-count >> (Long.SIZE - 1)));
+        int at = held * SUM_LONGS;
+        block[at + ADVERTISER] = advertiserId;
+        block[at + AD] = adId;
+        block[at + SLICE] = slice;
+        block[at + COST] = costMicros;
+        places[held++] = (int) (hash >>> (Long.SIZE - slotBits)) * SUM_LONGS;
         changes++;
-        if (displacedEnd == displaced.length) {
+        if (held == BLOCK_CHANGES) {
             flush();
         }
     }
@@ -58,11 +62,38 @@ final class RecentSums {
         return changes >= MAX_CHANGES;
     }
 
+    /** Short loops without a branch on the data, so that the slots' cache misses overlap. */
     private void flush() {
-        for (int at = 0; at < displacedEnd; at += SUM_LONGS) {
-            give(displaced, at);
+        long sum = 0;
+        for (int i = 0; i < held; i++) {
+            sum += slots[places[i]] + slots[places[i] + COST];
         }
-        displacedEnd = 0;
+        fetched = sum;
+        for (int i = 0; i < held; i++) {
+            takeSlot(places[i], i * SUM_LONGS);
+        }
+        int displaced = 0;
+        for (int at = 0; at < held * SUM_LONGS; at += SUM_LONGS) {
+            places[displaced] = at;
+            displaced += (int) (-block[at + COUNT] >>> (Long.SIZE - 1));
+        }
+        for (int i = 0; i < displaced; i++) {
+            give(block, places[i]);
+        }
+        held = 0;
+    }
+
+    private void takeSlot(int slot, int change) {
+        long difference = swap(slot + ADVERTISER, change + ADVERTISER)
+                | swap(slot + AD, change + AD)
+                | swap(slot + SLICE, change + SLICE);
+        long other = (difference | -difference) >> (Long.SIZE - 1);
+        long count = slots[slot + COUNT];
+        long cost = slots[slot + COST];
+        slots[slot + COUNT] = (count & ~other) + 1;
+        slots[slot + COST] = (cost & ~other) + block[change + COST];
+        block[change + COUNT] = count & other;
+        block[change + COST] = cost;
     }
 
     void drain() {
@@ -77,11 +108,13 @@ final class RecentSums {
         changes = 0;
     }
 
-    private long swap(int at, int out, int field, long value) {
-        long old = slots[at + field];
-        displaced[out + field] = old;
-        slots[at + field] = value;
-        return old;
+    /** Gives the bits in which the two differ. */
+    private long swap(int inSlots, int inBlock) {
+        long old = slots[inSlots];
+        long next = block[inBlock];
+        slots[inSlots] = next;
+        block[inBlock] = old;
+        return old ^ next;
     }
 
     private void give(long[] sums, int at) {
