@@ -18,12 +18,19 @@ final class Courier {
     private static final long TIMEOUT_MS = 5000;
     private static final long RETRY_MS = 100;
 
-    /** So much is worth a message and a log entry, and would make the next checkpoint larger. */
-    private static final long EARLY_BYTES = 384 << 10;
+    /**
+     * A lane doesn't wait for the round once it holds its share of this much. More would make the next checkpoint larger,
+     * and the round a burst from all sources at once.
+     */
+    private static final long EARLY_BYTES_OF_ALL_LANES = 1152 << 10;
+
+    private static final long MIN_EARLY_BYTES = 8 << 10;
+    private static final long MAX_EARLY_BYTES = 384 << 10;
 
     private final ReplicaContext context;
     private final ShardId ledgerShard;
     private final Lane lane;
+    private final long earlyBytes;
     private boolean leading;
     private boolean busy;
     private long acknowledged;
@@ -34,6 +41,8 @@ final class Courier {
         this.context = context;
         this.ledgerShard = ledgerShard;
         this.lane = lane;
+        earlyBytes =
+                Math.clamp(EARLY_BYTES_OF_ALL_LANES / context.spec().ledgerShards(), MIN_EARLY_BYTES, MAX_EARLY_BYTES);
     }
 
     void lead(boolean nowLeading) {
@@ -47,7 +56,7 @@ final class Courier {
     }
 
     boolean hasDeliveredMuch() {
-        return acknowledged > lane.delivered() && lane.bytes() >= EARLY_BYTES;
+        return acknowledged > lane.delivered() && lane.bytes() >= earlyBytes;
     }
 
     /** Delivers up to this batch without waiting for a round. */
@@ -75,7 +84,7 @@ final class Courier {
     private boolean isDue() {
         return context.loop().elapsedMs() >= roundMs
                 || awaitedBatch > acknowledged()
-                || lane.bytesAfter(acknowledged()) >= EARLY_BYTES;
+                || lane.bytesAfter(acknowledged()) >= earlyBytes;
     }
 
     private void deliver(List<DeltaBatch> batches) {

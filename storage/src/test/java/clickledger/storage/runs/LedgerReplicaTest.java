@@ -91,7 +91,7 @@ class LedgerReplicaTest {
         long roundMs = nextRoundMs(0, 1, NOON_MS + 1500);
         assertThat(shard.status().watermarkMs()).isEqualTo(NOON_MS);
 
-        assertThat(nextRoundMs(1, 1, NOON_MS + 1500)).isCloseTo(roundMs, within(10L));
+        assertThat(nextRoundMs(1, 1, NOON_MS + 3000)).isCloseTo(roundMs, within(10L));
         assertThat(shard.status().watermarkMs()).isEqualTo(NOON_MS + 1500);
         assertThat(counts().windows().getFirst().total().clicks()).isEqualTo(2);
     }

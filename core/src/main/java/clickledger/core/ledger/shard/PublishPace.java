@@ -39,7 +39,9 @@ final class PublishPace {
     private long lastPublishMs;
     private long roundMs;
     private Load atLastRound = Load.NONE;
-    private boolean awaitsStraggler;
+
+    /** The watermark that the last publish would have reached if no source had missed it, while one has. */
+    private long missedMs = Long.MAX_VALUE;
 
     /** What a publish would take: the pending deltas, and how far each source would be. */
     record Prospect(long pendingBytes, Load summed, List<SourcePosition> reached) {
@@ -47,9 +49,8 @@ final class PublishPace {
             return Positions.lowestThroughMs(reached);
         }
 
-        boolean hasStraggler() {
-            long lowestMs = watermarkMs();
-            return reached.stream().anyMatch(source -> source.throughMs() - lowestMs > STRAGGLER_MS);
+        long expectedMs() {
+            return reached.stream().mapToLong(SourcePosition::throughMs).max().orElseThrow() - STRAGGLER_MS;
         }
     }
 
@@ -75,7 +76,7 @@ final class PublishPace {
             lastPublishMs = nowMs;
             roundMs = nowMs + intervalMs;
             atLastRound = Load.NONE;
-            awaitsStraggler = prospect.hasStraggler();
+            missedMs = prospect.watermarkMs() < prospect.expectedMs() ? prospect.expectedMs() : Long.MAX_VALUE;
             return true;
         }
         if (round) {
@@ -83,8 +84,8 @@ final class PublishPace {
             atLastRound = prospect.summed();
         }
         // A source that came late doesn't wait a whole interval. The others' next round stays as they were told.
-        if (awaitsStraggler && !prospect.hasStraggler()) {
-            awaitsStraggler = false;
+        if (prospect.watermarkMs() >= missedMs) {
+            missedMs = Long.MAX_VALUE;
             atLastRound = Load.NONE;
             return true;
         }
