@@ -82,3 +82,19 @@ Three nodes on three cores, just warmed up, with the generator's own retries:
 
 Throughput doesn't fall, and no item was answered `unknown` or `unavailable` at the node whose counters I read. In an earlier run, nearly 99% of
 the 429s left within 1 ms of their head. These runs are short, and the compiler was still taking a tenth to a fifth of the cores.
+
+### At full size
+
+The generator keeps what is refused and sends it again, so once its buffer is full it offers little more than is taken.
+[A patch](experiments/open-loop.patch) makes it drop refused requests instead. Those runs can't be checked for exactness, and had no reads.
+Three nodes on 10 cores, 20 s after 30 s of warm-up, one run each:
+
+| generator | offered/s | confirmed/s | confirmed p50 / p99, ms | refused p50 / p99, ms | memory |
+|---|---|---|---|---|---|
+| As shipped, on a build that saturated near 2.3 million | 4.4 million | 2.20 million, exact | the backlog grows | not timed | 14.6 GiB |
+| Dropping | 4.6 million | 2.87 million | 375 / 615 | 3 / 85 | 15.0 GiB |
+| Dropping, a later build | 6.4 million | 2.91 million | 397 / 995 | 14 / 505 | 15.4 GiB |
+
+A build between the last two held 2.7 million/s on 7.7 cores, which suggests a capacity of about 3.2 million. So twice that keeps about 90%. A refused
+request must still be read to keep its connection. By the HTTP threads' CPU, that costs about 25 µs. In the last run the generator used 5 of its 6 cores, and
+its own queues are in the times.
