@@ -22,13 +22,19 @@ import java.util.Map;
 record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
     /** Returns each click shard's truth. Nothing may have been stamped at or after {@code endMs}. */
     List<Truth> run(long endMs) {
+        List<Truth> truths = truths(endMs);
+        checkAnswers(truths);
+        return truths;
+    }
+
+    /** The same, whatever the clients were told. */
+    List<Truth> truths(long endMs) {
         List<Truth> truths = new ArrayList<>();
         for (ShardId shard : inspector.world().spec().shards(ShardId.Kind.CLICK)) {
             List<ArchiveRows.Row> rows = rowsOf(shard, agreedManifest(shard, endMs));
             checkCounters(shard, rows.size());
             truths.add(Truth.of(inspector.world().spec().calendar(), rows));
         }
-        checkAnswers(truths);
         return truths;
     }
 

@@ -33,7 +33,7 @@ final class Product {
         };
     }
 
-    private static Replica.Factory clicks(int node, ArchiveFormat archive) {
+    static ClickShard.Builder clicks(int node, ArchiveFormat archive) {
         long idBytes = ID_MEMORY_BYTES[node % ID_MEMORY_BYTES.length];
         return new ClickShard.Builder(
                 SegmentedIdIndex.factory(idBytes, idBytes / 8, Runnable::run),

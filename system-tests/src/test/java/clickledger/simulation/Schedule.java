@@ -73,10 +73,20 @@ final class Schedule {
     }
 
     Outcome run() {
+        return audit(workAndSeal());
+    }
+
+    /** Audits only the seals, for replicas whose answers are known to be wrong. Returns the number of adjustments. */
+    long runToSeals() {
+        long endMs = workAndSeal();
+        return auditSeals(new ArchiveAudit(inspector, archive, writers).truths(endMs), endMs);
+    }
+
+    private long workAndSeal() {
         faults.start();
         work(20 + random.nextInt(150), scheduler.chance(0.03) ? 70 : 4);
         faults.heal();
-        return audit(sealAll());
+        return sealAll();
     }
 
     /** Sends, reads and moves the clock, about six times a simulated second, for at most so many days. */
@@ -139,6 +149,14 @@ final class Schedule {
         List<Truth> truths = new ArchiveAudit(inspector, archive, writers).run(endMs);
         new LedgerAudit(inspector, readers, truths).run(miscounting);
         new StoryAudit(inspector).run(truths, endMs);
+        long adjustments = auditSeals(truths, endMs);
+        int seals = lastPeriod - world.spec().firstPeriod() + 1;
+        return new Outcome(
+                scheduler.fingerprint(), writers.confirmed.size(), readers.counts.size(), seals, adjustments);
+    }
+
+    private long auditSeals(List<Truth> truths, long endMs) {
+        int lastPeriod = world.spec().calendar().firstUncutPeriod(endMs) - 1;
         SealAudit audit = new SealAudit(inspector, truths);
         long adjustments = 0;
         for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
@@ -146,8 +164,6 @@ final class Schedule {
             audit.check(seal);
             adjustments += seal.recount().adjustments();
         }
-        int seals = lastPeriod - world.spec().firstPeriod() + 1;
-        return new Outcome(
-                scheduler.fingerprint(), writers.confirmed.size(), readers.counts.size(), seals, adjustments);
+        return adjustments;
     }
 }
