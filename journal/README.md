@@ -12,7 +12,7 @@ describes the product as it is. "The trials" are small programs that timed singl
 | Billing | [The archive](archive.md) · [One copy of the rows](one-copy.md) · [The recount](recount.md) · [Sealing](sealing.md) · [Finding a revision's clicks](explaining.md) · [The console](console.md) |
 | Staying up | [The replication library](replication-library.md) · [A log of our own](raft-log.md) · [Disk identity](disk-identity.md) · [Changing the nodes](membership.md) · [Backup](backup.md) · [Retention](retention.md) · [Following the deployment guide](deployment.md) |
 | Checking | [The simulation](simulation.md) · [The fault tests](fault-tests.md) · [The load generator and the client](load-generator.md) |
-| Speed | [The baseline](baseline.md) · [Step by step](speed.md) · [The click path](click-path-speed.md) · [The JVM](jvm.md) · [Scale](scale.md) |
+| Speed | [The baseline](baseline.md) · [Step by step](speed.md) · [The click path](click-path-speed.md) · [The leader decides](leader-decides.md) · [The JVM](jvm.md) · [Scale](scale.md) |
 
 [experiments/](experiments/) has the scripts behind some of the figures, and designs that were built and lost. None of it is part
 of the build.

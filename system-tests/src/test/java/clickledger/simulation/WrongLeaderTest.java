@@ -1,6 +1,5 @@
 package clickledger.simulation;
 
-import clickledger.storage.archive.ParquetArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.ClickShard;
@@ -10,6 +9,7 @@ import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.Repeats;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.archive.ParquetArchive;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -51,8 +51,9 @@ class WrongLeaderTest {
                         (IdIndex) open.apply(spec),
                         "lookUp",
                         (attempts, lookUp) -> new Blind((IdIndex.Lookup) lookUp.apply(attempts))));
-        Replica.Factory blind = new ClickShard.Builder(ids, clicks.verdicts(), clicks.archive(), clicks.maxOutboxBytes());
-        return (context, checkpoint) -> (context.shard().kind() == ShardId.Kind.CLICK ? blind : real)
-                .open(context, checkpoint);
+        Replica.Factory blind =
+                new ClickShard.Builder(ids, clicks.verdicts(), clicks.archive(), clicks.maxOutboxBytes());
+        return (context, checkpoint) ->
+                (context.shard().kind() == ShardId.Kind.CLICK ? blind : real).open(context, checkpoint);
     }
 }

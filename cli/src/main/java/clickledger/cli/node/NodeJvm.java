@@ -24,6 +24,8 @@ public final class NodeJvm {
                 config.definition().local() ? "-XX:-AlwaysPreTouch" : "-XX:+AlwaysPreTouch",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",
+                // Segments are allocated outside the young generation. Unbounded, the two leave nowhere to copy to.
+                "-XX:MaxNewSize=" + heapMb / 5 + "m",
                 // Below this, loading the node's classes alone causes collections.
                 "-XX:MetaspaceSize=256m",
                 "-XX:+UseCompactObjectHeaders",

@@ -1,0 +1,84 @@
+# The leader decides
+
+## The problem
+
+At a million attempts a second the click loops took 2.1 µs an attempt, over three replicas that each did the same work, of a
+budget of 0.75. [Trimming](click-path-speed.md) had not been enough. Three quarters of it was the id index: probing two tables,
+reading retries from files, packing every row again, and growing the table.
+
+Figures here are from a 32-core AMD EPYC VM that other work kept at a load of 20 to 70. The cluster had 10 cores to itself, but
+not their caches. Compare only figures in one row or table.
+
+## Who decides
+
+| design | a follower | after an election | built |
+|---|---|---|---|
+| Every replica looks up every id | does all the work | serves at once | yes: 0.1.0, and as a [patch](experiments/every-replica-decides.patch) on the new index |
+| **The leader looks up before it proposes, and logs its findings** | appends, counts and fills its table | indexes the open segment, about 30 ms | yes |
+| The leader logs its findings in a later entry | the same, an entry behind | first decides what has no findings | no |
+| Followers copy the leader's checkpoints | fills its table | first applies a segment or two | [earlier](click-path-speed.md#who-decides), and not again |
+
+The second had been rejected on paper, because "the leader needs undo for entries that don't commit", and because followers
+seemed to save only 44%. Both were wrong guesses. With one entry in flight the leader has applied all that the next entry will follow, so
+a lookup can be a pure read, and nothing needs undoing. And a follower needs neither an exact table of the open segment nor
+recent segments in memory: only the fingerprint table, which can be filled a segment at a time. The price is that click entries can never be
+pipelined. Entries of up to 6 MiB make up for that: one shard takes a million attempts a second if a cycle is under 140 ms.
+
+Findings that don't hold where their entry applies are found again by the same code. That one rule covers cuts and the logs of 0.1.0,
+and is why the losing design is a patch of three lines.
+
+Copying checkpoints would still save two followers' parsing, counting and verdicts, about 0.25 µs by the profile. It is a second path with a
+slower failover, so we left it.
+
+A wrong finding now reaches every replica. Before, it reached the ledger just the same, since only the leader delivers. The archive has
+no trace of findings, and `WrongLeaderTest` shows that seals stay exact.
+
+## Results
+
+Being measured.
+
+## The table's growth
+
+With the probes on one replica, growing the table on all three became the largest cost: 255 ns an attempt, and up to 8.6% of all
+CPU. A table with a steady day of ids doesn't grow, but every benchmark does.
+
+| change | ns an attempt, on one replica | |
+|---|---|---|
+| Counts in an array of their own, so that an insert waits for no line; 21 entries a line in place of 20, spent on steps of 1.4 in place of 1.3 | locator and table: 167 → 115 | kept |
+| Lines probed by address, in one segment that spans all memory | search: 117–142 → 77 | kept; an earlier trial had seen no gain |
+| `malloc` and `free` in place of shared arenas, whose closing stopped all threads some 700 times a second | about 10 | kept |
+| Room for as many ids again as came in the last minute | see the results | kept |
+| Huge pages for the table | cache misses: 65 → 38 | dropped: it needs an allocator of our own, for 1% |
+| Newer tables beside a full one | by arithmetic saves 55 on each replica, and costs the leader 90 | not built |
+
+The room is a trade. 0.1.0 let any table under 256 MiB be three quarters empty, for good. Now a table is near 4 bytes an id unless it is
+growing fast, and then near 8 for each of the last minute's ids.
+
+## Stalls
+
+We traced each entry's lookup, commit and apply, in elapsed and CPU time, beside the collector's log.
+
+- **At 1.5 million a second** no step took over 37 ms of CPU, yet p99 was 98 to 350 ms. We guessed at background threads taking the cores;
+  lowering their priority changed nothing. It was the collector. The young generation grew to 2.4 GB, segments' arrays took the rest of the heap, and
+  a collection had nowhere to copy to. Then 1.6 GB of garbage counted as old, and marking ran without a break for 15 s, up to a full
+  collection. With the young generation held to a fifth of the heap, p99 went from 98 to 45 ms.
+- **At 50,000 verdicts a second** there were three causes, by the code and the profiles. Each void read files on the loop, for 15 to 40 µs; now that happens beforehand,
+  on another thread. Clicks queued behind verdicts; now they pass them. And unsaved histories were six objects each, which every collection
+  copied; now they are one array.
+- **A sender that replays old clicks** makes the leader read files for each, 45 µs on a machine short of page cache. Sharing those reads among the cores
+  took an attempt from about 18 to 13 µs of elapsed time, and to 29 µs of CPU, on the busy machine. Such a sender still slows the shard's other clicks.
+
+## What went wrong
+
+The lookup can throw, and proposing had never done so. Inside a future's stage the failure vanished, the requests were never answered, and
+the shard refused writes for good. A fault test with a rotten archive found it within minutes.
+
+Release 0.1.0 rolled a segment at 48 MiB of rows in its own form, and a roll closes a batch. So `Format1Size` keeps that
+measure for its logs, checked against sizes that 0.1.0 printed. One case can differ by a few bytes: a duplicate whose click is over 62 days old,
+which only an unbroken chain of daily retries makes. It matters only if the segment then ends within those bytes of 48 MiB.
+
+## Not done
+
+- Inserting ids into the open segment's table during the lookup would save the leader about 45 ns, and need the undo after all.
+- Followers could make batches only when they need them, saving about 100 ns. Batches would have to close by count, not by size.
+- Segment arrays are not reused, because queries and the archive's writer read them on other threads with no lease.
