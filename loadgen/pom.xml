@@ -4,7 +4,7 @@
   <parent>
     <groupId>clickledger</groupId>
     <artifactId>clickledger</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>clickledger-loadgen</artifactId>
   <description>Seeded traffic, and its own expected totals.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>clickledger</groupId>
     <artifactId>clickledger</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>clickledger-testkit</artifactId>
   <description>What the tests of several modules share: the simple model of the rules, and a loop run by hand.</description>
