@@ -55,6 +55,20 @@ copies gained too. Writes to one peer share a flush.
 Calls within a node had a `CompletableFuture.orTimeout` each. Setting and cancelling those woke the JDK's timer thread 1,700 times a second
 over three nodes, for timeouts that never fire. `Deadlines` sets a timer only for the earliest.
 
+## One click a request
+
+At 100,000 requests/s a request costs the HTTP threads 27 µs, over half of it in the kernel. On 19,000 connections, for 40 s after 50 s of
+warm-up, p50 was 14 ms and p99 29 ms, on 3.8 cores. Two earlier runs had a p99 of 300 to 400 ms: in one [the generator](load-generator.md)
+was saturated, and both met the nodes' first segment roll, whose cold code took all cores for seconds.
+
+Two generators of 10,000 connections each reached the full 20,000, exactly counted. The one with cores of its own saw a p99 of 31 ms. The
+other shared overloaded cores, and saw 507 ms.
+
+## Priorities, which didn't help
+
+At 1.5 million/s I suspected that background work kept the network threads from a core. Within one run, the background and compiler threads
+were set to nice 10 and back every 15 s. The HTTP threads waited for a core 0.24 to 0.30 s a second either way, and the spikes in p99 stayed.
+
 ## A slower beat for light loads, which lost
 
 At 25,000/s a node gets a request every 12 ms, so most rounds hold one and the beat joins nothing. [A patch](experiments/slow-beat.patch)
