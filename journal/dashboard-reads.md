@@ -21,6 +21,9 @@ times, and waking threads. The first two ran on the thread that also carries rep
 
 The second row also has the transport's own changes of that hour, and a profiler was attached during half of each run.
 
+Over history (`--rate 150000 --reads 5000 --huge-advertiser 0.2 --history 12000000 --history-rate 500000`, on 16 busy cores) the read p99 was 15 ms and the
+confirmation p99 17 ms, with exact totals. That history spans 23 hours, but has under a hundredth of a full-size day's clicks.
+
 Answers are shared only between equal requests on one view, after the read barrier, so they are as new as any other. Reading from followers would spread the work, but needs the same
 barrier and one more message, and was not built.
 
