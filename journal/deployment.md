@@ -32,6 +32,9 @@ At 250,000 attempts a second, with primed nodes. Every run was exact, and each r
 | One machine, 10 cores | none: all three within 7 s | 162 ms over 70 s | 737 ms | 229 ms |
 | The same | 20 s | 57 ms over 65 s | 221 ms | 202 ms |
 
+These gaps may be too short. During an upgrade that stopped the cluster for 5 s, the generator reported a longest gap of 419 ms: it
+looked only at the first request to be confirmed afterwards, which was a new one. That is fixed. The percentiles were not affected.
+
 We had expected the stop to hurt. It takes 0.3 s and hardly shows. What hurt was the return, when a node with cold code was given its
 shards' leads at once. Leads now come back after 15 s, and the guide asks for a pause. The separate machines were not timed again.
 

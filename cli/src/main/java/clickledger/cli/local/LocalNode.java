@@ -11,7 +11,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -71,7 +70,10 @@ public record LocalNode(int id, Path directory) {
                 .start();
         process.getOutputStream().close();
         Files.writeString(pidFile(), process.pid() + "\n");
-        Polling.until(GRACEFUL_STOP, () -> !process.isAlive() || process().isPresent());
+        // While a prefix replaces itself with the JVM, the process has no arguments, and would seem to have exited.
+        Polling.until(
+                GRACEFUL_STOP,
+                () -> !process.isAlive() || argumentsOf(process.toHandle()).equals(arguments));
     }
 
     /** Ends the process at once, as a crash would. */
@@ -94,8 +96,11 @@ public record LocalNode(int id, Path directory) {
     }
 
     private boolean runsThisNode(ProcessHandle process) {
-        return Arrays.asList(process.info().arguments().orElse(new String[0]))
-                .contains(configDir().toString());
+        return argumentsOf(process).contains(configDir().toString());
+    }
+
+    private static List<String> argumentsOf(ProcessHandle process) {
+        return List.of(process.info().arguments().orElse(new String[0]));
     }
 
     private Path pidFile() {

@@ -23,11 +23,11 @@ final class Meter {
 
     private final Map<String, Phase> phases = new LinkedHashMap<>();
     private final Histogram recentConfirmations = new Histogram(SIGNIFICANT_DIGITS);
+    private final Silences silences = new Silences(System.nanoTime());
     private @Nullable Phase current;
     private long confirmed;
     private long duplicates;
     private long verdicts;
-    private long lastConfirmedNs = System.nanoTime();
     private long watermarkLagMs;
 
     private static final class Phase {
@@ -64,9 +64,8 @@ final class Meter {
         Phase phase = phase(phaseName);
         time(phaseName, Timing.CONFIRMATION, nowNs - dueNs);
         recentConfirmations.recordValue(Math.max(0, nowNs - dueNs) / 1000);
-        phase.longestGapNs = Math.max(phase.longestGapNs, Math.min(nowNs - dueNs, nowNs - lastConfirmedNs));
+        phase.longestGapNs = Math.max(phase.longestGapNs, silences.confirmed(dueNs, nowNs));
         phase.resentRequests += result.requests() - 1;
-        lastConfirmedNs = nowNs;
         confirmed += result.outcomes().size();
         duplicates += result.count(Outcome.Status.DUPLICATE);
         if (current != null) {
