@@ -61,8 +61,7 @@ Later, with 5,000 reads and 50,000 verdicts a second as well:
 The concurrent collectors pause less, but made the other threads dearer, and the tail is not made of pauses. A young generation small
 enough for the processor's cache would be collected several times a second, and the time of a pause depends on what survives.
 
-At 1.5 million a second, G1 let the young generation grow to 2.4 GB of the 4. The segments' large arrays took the rest, a collection
-found no room to copy into, and marking cycles followed for 15 s. Capping it at a fifth of the heap took p99 from 98 to 45 ms.
+Why the young generation is capped at a fifth of the heap is told [with the click path](leader-decides.md).
 
 ## Threads
 

@@ -44,7 +44,7 @@ public final class ManualCluster implements AutoCloseable {
     private static LocalCluster create(Path directory, Instant now, Map<String, String> settings) throws IOException {
         Map<String, String> all = new HashMap<>(Map.of("memory.heap", "512m", "memory.ids", "64m"));
         all.putAll(settings);
-        return LocalCluster.create(directory, NODES, Ports.free(), now, all);
+        return LocalCluster.create(directory, Ports.free(), new LocalCluster.Shape(NODES, now, all));
     }
 
     public static ConditionFactory eventually() {

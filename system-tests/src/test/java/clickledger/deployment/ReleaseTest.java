@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalPorts;
 import clickledger.support.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +83,7 @@ class ReleaseTest {
         assertThat(sendClick(1)).contains("\"accepted\":1");
         assertThat(run("curl -sS http://127.0.0.1:" + port + "/health/ready").exitCode())
                 .isNotZero();
-        assertThat(run("curl -sSk https://127.0.0.1:" + LocalCluster.peerPort(port, 1))
+        assertThat(run("curl -sSk https://127.0.0.1:" + LocalPorts.peerPort(port, 1))
                         .text())
                 .containsPattern("certificate required|bad certificate|reset by peer|Broken pipe");
         assertThat(run("./clickledger node --config cluster/node-1").text()).contains("another process runs the node");

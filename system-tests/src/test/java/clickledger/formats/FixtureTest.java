@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
+import clickledger.cli.local.LocalPorts;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Ports;
@@ -173,7 +174,7 @@ class FixtureTest {
                 peer.listen=127.0.0.1:%d
                 memory.heap=512m
                 """.formatted(
-                        LocalCluster.httpPort(port, 1), LocalCluster.peerPort(port, 1)));
+                        LocalPorts.httpPort(port, 1), LocalPorts.peerPort(port, 1)));
         return LocalCluster.open(folder);
     }
 }

@@ -29,7 +29,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     public EmbeddedCluster(Path directory, Instant now, Map<String, String> settings, Node.Environment environment)
             throws IOException {
         this.environment = environment;
-        local = LocalCluster.create(directory, NODES, Ports.free(), now, settings);
+        local = LocalCluster.create(directory, Ports.free(), new LocalCluster.Shape(NODES, now, settings));
         try {
             for (int id = 1; id <= NODES; id++) {
                 start(id);

@@ -1,6 +1,6 @@
 package clickledger.support;
 
-import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalPorts;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -30,7 +30,7 @@ public final class Ports {
     public static synchronized int free() throws IOException {
         for (int tries = 0; tries < BLOCKS; tries++) {
             int port = FIRST + nextBlock++ % BLOCKS * BLOCK_PORTS;
-            if (LocalCluster.freePort(port, MAX_NODES) == port && reserve(port)) {
+            if (LocalPorts.freePort(port, MAX_NODES) == port && reserve(port)) {
                 return port;
             }
         }

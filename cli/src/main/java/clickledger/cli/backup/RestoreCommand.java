@@ -70,8 +70,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private Restore createLocal(Path directory) throws IOException {
         Restore restore = Restore.of(new BackupFolder(from), snapshot, settings);
-        for (LocalNode node :
-                LocalCluster.create(directory, nodes, port, null, settings).nodes()) {
+        for (LocalNode node : LocalCluster.create(directory, port, new LocalCluster.Shape(nodes, null, settings))
+                .nodes()) {
             restore.define(NodeConfig.read(node.configDir()).definition()).write(node.configDir());
         }
         for (LocalNode node : LocalCluster.open(directory).nodes()) {

@@ -66,7 +66,7 @@ public final class BenchCommand implements Callable<Integer> {
     CreationOptions creation = new CreationOptions();
 
     @Mixin
-    ScratchCluster.Options place = new ScratchCluster.Options();
+    ScratchCluster.Options scratchOptions = new ScratchCluster.Options();
 
     @Mixin
     NodeFault fault = new NodeFault();
@@ -108,10 +108,10 @@ public final class BenchCommand implements Callable<Integer> {
         }
         dayEnd.arrange(creation.settings);
         LocalCluster.Shape shape = new LocalCluster.Shape(nodes, manualClock(), creation.settings, tls);
-        try (ScratchCluster scratch = new ScratchCluster(place.place, place.keep, shape, launch())) {
+        try (ScratchCluster scratch = new ScratchCluster(scratchOptions, shape, launch())) {
             LocalCluster cluster = scratch.start();
             output.progress("started %d nodes in %s", nodes, cluster.directory());
-            if (place.keep) {
+            if (scratchOptions.keep) {
                 output.progress("%s", scratch.describe());
             }
             dataDirs = List.of(cluster.directory());

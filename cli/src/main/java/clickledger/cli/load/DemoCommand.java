@@ -36,7 +36,7 @@ public final class DemoCommand implements Callable<Integer> {
     private static final Duration RESTARTED_AT = Duration.ofHours(14);
 
     @Mixin
-    ScratchCluster.Options place = new ScratchCluster.Options();
+    ScratchCluster.Options scratchOptions = new ScratchCluster.Options();
 
     @Mixin
     Output output = new Output();
@@ -52,8 +52,8 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Instant midnight = DAY.atStartOfDay(ZoneOffset.UTC).toInstant();
-        LocalCluster.Shape shape = new LocalCluster.Shape(NODES, midnight, Map.of(), false);
-        try (ScratchCluster scratch = new ScratchCluster(place.place, place.keep, shape, launch())) {
+        LocalCluster.Shape shape = new LocalCluster.Shape(NODES, midnight, Map.of());
+        try (ScratchCluster scratch = new ScratchCluster(scratchOptions, shape, launch())) {
             output.progress("starting %d nodes", NODES);
             LocalCluster cluster = scratch.start();
             ClusterOptions address = ClusterOptions.of(cluster.directory());
@@ -66,7 +66,7 @@ public final class DemoCommand implements Callable<Integer> {
             try (ClickLedgerClient client = address.client().open()) {
                 showcase = Showcase.read(client, DAY);
             }
-            Result result = place.keep
+            Result result = scratchOptions.keep
                     ? new Result(
                             report,
                             showcase,
@@ -75,7 +75,7 @@ public final class DemoCommand implements Callable<Integer> {
                             cluster.directory().toString())
                     : new Result(report, showcase, null, null, null);
             output.report(result, this::print);
-            if (place.keep && !output.json()) {
+            if (scratchOptions.keep && !output.json()) {
                 output.line("%n%s", scratch.describe());
             }
             ReportPrinter.requireExact(report);

@@ -2,6 +2,7 @@ package clickledger.cli.load;
 
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -41,8 +42,12 @@ final class ScratchCluster implements AutoCloseable {
         boolean keep;
     }
 
+    ScratchCluster(Options options, LocalCluster.Shape shape, Launch launch) throws IOException {
+        this(options.place, options.keep, shape, launch);
+    }
+
     ScratchCluster(Place place, boolean keep, LocalCluster.Shape shape, Launch launch) throws IOException {
-        int port = place.port == null ? LocalCluster.freePort(FIRST_PORT, shape.nodes()) : place.port;
+        int port = place.port == null ? LocalPorts.freePort(FIRST_PORT, shape.nodes()) : place.port;
         Path directory = Files.createTempDirectory(Files.createDirectories(place.parent), "clickledger-");
         this.cluster = LocalCluster.create(directory, port, shape);
         this.launch = launch;

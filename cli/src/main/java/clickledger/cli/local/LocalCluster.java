@@ -2,15 +2,12 @@ package clickledger.cli.local;
 
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.Founding;
-import clickledger.cli.node.NodeAddress;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +35,11 @@ public final class LocalCluster {
      *
      * @param tls as on separate machines, to rehearse or measure that
      */
-    public record Shape(int nodes, @Nullable Instant manualClock, Map<String, String> settings, boolean tls) {}
+    public record Shape(int nodes, @Nullable Instant manualClock, Map<String, String> settings, boolean tls) {
+        public Shape(int nodes, @Nullable Instant manualClock, Map<String, String> settings) {
+            this(nodes, manualClock, settings, false);
+        }
+    }
 
     private LocalCluster(Path directory) throws IOException {
         this.directory = directory.toRealPath();
@@ -56,35 +57,18 @@ public final class LocalCluster {
     }
 
     /** Writes a new cluster's configuration, and starts nothing. */
-    public static LocalCluster create(
-            Path directory, int nodes, int port, @Nullable Instant manualClock, Map<String, String> settings)
-            throws IOException {
-        return create(directory, port, new Shape(nodes, manualClock, settings, false));
-    }
-
     public static LocalCluster create(Path directory, int port, Shape shape) throws IOException {
-        return create(directory, port, shape, id -> peerPort(port, id));
+        return create(directory, port, shape, id -> LocalPorts.peerPort(port, id));
     }
 
     /** The same, with the port that a node's peers dial given apart, so that a proxy can stand in between. */
-    public static LocalCluster create(
-            Path directory,
-            int nodes,
-            int port,
-            @Nullable Instant manualClock,
-            Map<String, String> settings,
-            IntUnaryOperator dialledPort)
-            throws IOException {
-        return create(directory, port, new Shape(nodes, manualClock, settings, false), dialledPort);
-    }
-
-    private static LocalCluster create(Path directory, int port, Shape shape, IntUnaryOperator dialledPort)
+    public static LocalCluster create(Path directory, int port, Shape shape, IntUnaryOperator dialledPort)
             throws IOException {
         int nodes = shape.nodes;
         if (exists(directory)) {
             throw new ConfigException(directory + " holds a cluster already");
         }
-        if (nodes < 1 || port < 1 || peerPort(port, nodes) > 0xFFFF) {
+        if (nodes < 1 || port < 1 || LocalPorts.peerPort(port, nodes) > 0xFFFF) {
             throw new ConfigException("cannot place " + nodes + " nodes from port " + port);
         }
         for (Setting<?> own : List.of(Setting.DATA_DIR, Setting.HTTP_LISTEN, Setting.PEER_LISTEN)) {
@@ -93,7 +77,7 @@ public final class LocalCluster {
             }
         }
         // Whatever listens there now could answer the probes for readiness, and pass for this cluster.
-        OptionalInt taken = takenPort(port, nodes);
+        OptionalInt taken = LocalPorts.takenPort(port, nodes);
         if (taken.isPresent()) {
             throw new ConfigException("port " + taken.getAsInt() + " is in use; choose another range with --port");
         }
@@ -119,39 +103,6 @@ public final class LocalCluster {
             founding.writeAdminToken(directory);
         }
         return new LocalCluster(directory);
-    }
-
-    /** Each block of 100 ports serves 50 nodes. */
-    public static int httpPort(int port, int id) {
-        int perBlock = NodeAddress.PEER_PORT_OFFSET;
-        return port + (id - 1) / perBlock * 2 * perBlock + (id - 1) % perBlock;
-    }
-
-    public static int peerPort(int port, int id) {
-        return httpPort(port, id) + NodeAddress.PEER_PORT_OFFSET;
-    }
-
-    /** The first of {@code from}, {@code from + 100} and so on where a cluster of this size finds its ports free. */
-    public static int freePort(int from, int nodes) throws IOException {
-        return IntStream.iterate(from, port -> peerPort(port, nodes) <= 0xFFFF, port -> port + 100)
-                .filter(port -> takenPort(port, nodes).isEmpty())
-                .findFirst()
-                .orElseThrow(() -> new IOException("there are no free ports from " + from));
-    }
-
-    private static OptionalInt takenPort(int port, int nodes) {
-        return IntStream.rangeClosed(1, nodes)
-                .flatMap(id -> IntStream.of(httpPort(port, id), peerPort(port, id)))
-                .filter(wanted -> !isFree(wanted))
-                .findFirst();
-    }
-
-    private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException _) {
-            return false;
-        }
     }
 
     public Path directory() {
@@ -195,7 +146,7 @@ public final class LocalCluster {
     /** The addresses of a node in that place. */
     public Member memberInSlot(int slot) {
         int port = firstPort();
-        return member(slot, port, peerPort(port, slot), false);
+        return member(slot, port, LocalPorts.peerPort(port, slot), false);
     }
 
     /** Writes the configuration of a node that the cluster has just added, like that of the first. */
@@ -258,7 +209,10 @@ public final class LocalCluster {
 
     private static Member member(int id, int port, int dialledPort, boolean tls) {
         return new Member(
-                id, HOST + ":" + dialledPort, scheme(tls) + HOST + ":" + httpPort(port, id), Member.ownZone(id));
+                id,
+                HOST + ":" + dialledPort,
+                scheme(tls) + HOST + ":" + LocalPorts.httpPort(port, id),
+                Member.ownZone(id));
     }
 
     int firstPort() {
@@ -276,8 +230,8 @@ public final class LocalCluster {
         long shareBytes = NodeConfig.machineMemoryBytes() / nodes;
         return Map.of(
                 Setting.DATA_DIR, "../data",
-                Setting.HTTP_LISTEN, HOST + ":" + httpPort(port, id),
-                Setting.PEER_LISTEN, HOST + ":" + peerPort(port, id),
+                Setting.HTTP_LISTEN, HOST + ":" + LocalPorts.httpPort(port, id),
+                Setting.PEER_LISTEN, HOST + ":" + LocalPorts.peerPort(port, id),
                 Setting.MEMORY_HEAP, (NodeConfig.defaultHeapBytes(shareBytes) >> 20) + "m",
                 Setting.MEMORY_IDS, (NodeConfig.defaultIdBytes(shareBytes) >> 20) + "m");
     }

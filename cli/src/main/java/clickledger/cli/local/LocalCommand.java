@@ -55,7 +55,8 @@ public final class LocalCommand {
             requireSame("--port", port, cluster.firstPort(), "its ports cannot change");
             cluster.start(Launch.PLAIN);
         } else {
-            startNew(LocalCluster.create(target.directory, nodes, port, creation.manualClock, creation.settings));
+            startNew(LocalCluster.create(
+                    target.directory, port, new LocalCluster.Shape(nodes, creation.manualClock, creation.settings)));
         }
         status(target);
     }

@@ -3,6 +3,7 @@ package clickledger.faults.rig;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
+import clickledger.cli.local.LocalPorts;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
@@ -39,11 +40,9 @@ public final class Machines implements AutoCloseable {
         slotsUsed = scenario.nodes;
         cluster = LocalCluster.create(
                 folder,
-                scenario.nodes,
                 port,
-                scenario.manualClock,
-                scenario.settings,
-                node -> network.proxy(node, LocalCluster.peerPort(port, node)));
+                new LocalCluster.Shape(scenario.nodes, scenario.manualClock, scenario.settings),
+                node -> network.proxy(node, LocalPorts.peerPort(port, node)));
         jvmOptions = new ArrayList<>(scenario.jvmOptions);
         jvmOptions.add("-D" + TestNode.PLANT_BUGS + "=" + scenario.plantsBugs);
         for (int node : scenario.diskMib == 0 ? new int[0] : all()) {
@@ -82,8 +81,8 @@ public final class Machines implements AutoCloseable {
      */
     public int add(Function<String, JsonNode> register) throws IOException {
         int slot = ++slotsUsed;
-        String url = "http://127.0.0.1:" + LocalCluster.httpPort(port, slot);
-        String peerAddress = "127.0.0.1:" + network.proxy(slot, LocalCluster.peerPort(port, slot));
+        String url = "http://127.0.0.1:" + LocalPorts.httpPort(port, slot);
+        String peerAddress = "127.0.0.1:" + network.proxy(slot, LocalPorts.peerPort(port, slot));
         JsonNode roster = register.apply("{\"url\": \"%s\", \"peer_address\": \"%s\"}".formatted(url, peerAddress));
         List<Roster.Seat> seats = roster.get("nodes")
                 .valueStream()

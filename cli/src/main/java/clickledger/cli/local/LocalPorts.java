@@ -1,0 +1,46 @@
+package clickledger.cli.local;
+
+import clickledger.cli.node.NodeAddress;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/** Which ports the nodes of a local cluster have, given its first. */
+public final class LocalPorts {
+    private LocalPorts() {}
+
+    /** Each block of 100 ports serves 50 nodes. */
+    public static int httpPort(int port, int id) {
+        int perBlock = NodeAddress.PEER_PORT_OFFSET;
+        return port + (id - 1) / perBlock * 2 * perBlock + (id - 1) % perBlock;
+    }
+
+    public static int peerPort(int port, int id) {
+        return httpPort(port, id) + NodeAddress.PEER_PORT_OFFSET;
+    }
+
+    /** The first of {@code from}, {@code from + 100} and so on where a cluster of this size finds its ports free. */
+    public static int freePort(int from, int nodes) throws IOException {
+        return IntStream.iterate(from, port -> peerPort(port, nodes) <= 0xFFFF, port -> port + 100)
+                .filter(port -> takenPort(port, nodes).isEmpty())
+                .findFirst()
+                .orElseThrow(() -> new IOException("there are no free ports from " + from));
+    }
+
+    static OptionalInt takenPort(int port, int nodes) {
+        return IntStream.rangeClosed(1, nodes)
+                .flatMap(id -> IntStream.of(httpPort(port, id), peerPort(port, id)))
+                .filter(wanted -> !isFree(wanted))
+                .findFirst();
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}
