@@ -30,7 +30,7 @@ a sound history. Both run in every build.
 | A node repaired one damaged index file for each restart, 3 s apart | `flipped-files`: not ready after three minutes, with about 40 segments | Checking all files after a second damaged one |
 | A zone such as `+08:31:22` was accepted, and its second period never sealed | A trial of `RemoteCheck`. No wrong total was sealed | Refusing a zone whose days begin inside a minute |
 
-[The final round](#the-final-round) found a fifth. The first two show how little one pass proves. Nor did these tests find the lost commit that "Don't acknowledge entries that a
+[The last round](#the-last-round-before-010) found a fifth. The first two show how little one pass proves. Nor did these tests find the lost commit that "Don't acknowledge entries that a
 vote has overtaken" mends, though all the local soaks below ran with it.
 
 One test was wrong, and was corrected before it first landed: it expected two nodes of five to serve nothing, though with three
@@ -39,7 +39,7 @@ replicas they were a majority of some shards.
 Six more seeds of `RandomFaultsTest` had no violation. Nor had four five-minute runs of `Soak` at 25,000 attempts/s plus about
 5,000 recorded items a second, which have no power loss.
 
-## Separate machines
+## Separate machines, before 0.1.0
 
 Five 4-core virtual machines with five replicas and TLS, and a 4-core client. Their traffic went through tunnels on the same
 cores, so speeds are rough. The generator sent 250,000 attempts/s and the recorder about 5,500 items a second more. A disk of
@@ -76,14 +76,7 @@ In run 3 the generator confirmed only about 8,000 attempts/s for its first 45 s,
 warm-up. The recorder had no gap over 0.8 s in that time, so the cause is probably in the generator's client, perhaps its opening
 thousands of TLS connections at once. [It was reproduced later](load-generator.md#a-storm-of-handshakes).
 
-## Not covered
-
-- Anything past three days of cluster time: the 60-day limits and cold storage are left to the simulation and their own tests.
-- Backups, fraud rules and tokens under faults; more than five nodes; zones; a shard whose majority loses its logs.
-- A disk that lies about `fsync`, and a torn block.
-- The whole suite on two cores. Only `disk-full` was run there.
-
-## The final round
+## The last round before 0.1.0
 
 After the mending of disk identity, 27 of the 28 tests passed. The new scenario, `hard-case-image-first`, lost 20,632
 confirmed items on the code before that mending, and none after.
@@ -98,3 +91,60 @@ the logs and from Ratis's code.
 `RaftInboxTest` then reproduced that behaviour, and such a repeat [now reaches Ratis as a heartbeat](replication-library.md#a-change-of-voters-that-came-undone).
 The scenario is unchanged. After that mending all the tests on one machine passed, once. The soaks and the runs on separate
 machines came before it, so they do not vouch for it.
+
+## While the hot paths were redesigned
+
+After 0.1.0 the log, the id index, the archive and the ledger's publishing were all rebuilt. Someone who wrote none of it read
+each change, the replication layer against the source of Ratis 3.3.0, and soaked the builds as they came.
+
+| found | how | outcome |
+|---|---|---|
+| After a damaged archive file, a shard refused every verdict for good, while its status said healthy | `flipped-archive`. The leader had begun to read files before proposing; a read threw inside a future's stage, and its requests were never answered | The requests are refused and the replica restarts. It was never released |
+| `seal-stalled` was too loose | Reading. Its early correction was right, but dropped every check of refusals, and it could pass with no read of the period | Neither side may now confirm an item for a shard whose majority is on the other. With the sides swapped, that fails 999 times |
+| `hard-case-barely-old` was wrong | It failed with 352 reads served in an outage. Ledger shards now log once a round, and had logged nothing in the 200 ms after the copy: their logs ended at the same entry on both disks. A replica that has forgotten nothing may serve | It waits until every shard has committed after the copy, which took 140 ms. With the check of the local mark taken out of the product, it loses 342 confirmed items and fails |
+| Two slow disks paused confirmations for 2.5 s | The leader noticed its stalled disk after 1.4 s | The log is trimmed on another thread than the one that watches |
+| Old retries cost a leader about 45 µs each | [The dedupe state](#the-dedupe-state) | A batch's reads are shared among the cores |
+
+Reading found no way to lose a confirmed entry or to serve a stale read. That says little: the log's author found one in 0.1.0
+that this reading had passed over, in which a follower that replaces its log's tail keeps outdated voters.
+
+Each of these runs had a fresh cluster of 4-core machines, 250,000 attempts/s for up to six minutes, and a cut under load. **None broke a rule.**
+
+| build | nodes in each cluster | faults | what was special |
+|---|---|---|---|
+| `626ca14`, which is 0.1.0 | 5, 3 | 23 | |
+| 0.1.0, then `fd92bf2` | 5, 3 | 25 | All nodes lost power under load, and came back on the new build |
+| `0454eb3` | 5 | 26 | Two nodes at a time, flipped bits, and replicas from five to three and back |
+| `d9f2d3c` | 5 | 26 | Two nodes at a time |
+| `4e024d5` | 3 | 5 | Aimed at commits without the leader's disk: one disk is slowed, that node and a second lose power, and they return while the third is cut off |
+| `332b8cf` | 3 | 17 | |
+| `211ac49` | 5, 3, 5 | 20 | A machine of the third cluster was destroyed and replaced |
+| 0.1.0, then `bbf3169` | 5, 3, 5 | 7 | The same upgrade, with one node 12 s behind the others |
+
+On one machine, three click replicas were made to replay a whole log of 0.1.0 with `--ids long`, whose segments end by
+size. Afterwards all nodes held the same files, byte for byte. Of three runs of `Soak` at `9ac7c7d`, one passed, and two ended early
+because a restarting node found its port taken: that machine gave outgoing connections the ports from 16384 on, which include the tests'.
+
+## The dedupe state
+
+`clickledger load --scale 1 --scenario dedupe-state` ran three times on separate machines, with `memory.ids=200m`. About 730 MB of
+fingerprints spilled to disk on each node. It sends 219 million attempts at 250,000/s; then, for 216 s, every second attempt repeats any earlier
+one. Early in that replay one node was killed and started, and then another was emptied.
+
+| build | machines | attempts | duplicates | killed node ready | emptied node ready | replay, of 250,000/s offered | result |
+|---|---|---|---|---|---|---|---|
+| `0454eb3` | three, 4 cores, 16 GB | 242 million | 19 million | 9.9 s | 177 s | about 130,000/s | **The generator gave up**, two minutes behind. The seals then needed no adjustment |
+| `9ac7c7d` | five, the same | 258 million | 26 million | 16.6 s | 261 s | 169,000/s | Exact for all 400,001 advertisers |
+| `211ac49` | three, 8 cores, 32 GB | 267 million | 30 million | 7.0 s | 59 s | 206,000/s | Exact for all |
+
+No duplicate passed, but **no run kept up with the replay**. Each old retry reads a spill file, a locator and a page of Parquet, and
+new clicks wait behind those reads. Only the last run shared them among the cores; it did about 260,000/s once all three nodes served. Its
+machines also had room to cache all 12 GB of files, so we can't say which of the two helped more. The emptied nodes of the first two runs copied only 40
+to 60 MB/s. We did not establish why, but in such rebuilds the shards tend to copy from the same node.
+
+## Not covered
+
+- Anything past three days of cluster time: the 60-day limits and cold storage are left to the simulation and their own tests.
+- Backups, fraud rules and tokens under faults; more than five nodes; zones; a shard whose majority loses its logs.
+- A disk that lies about `fsync`, and a torn block.
+- Top ads, and counts by hour or day. The recorder reads only minutes.
