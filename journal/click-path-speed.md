@@ -3,6 +3,8 @@
 All figures here are from a 32-core AMD EPYC VM that other work kept at a load average of 20 to 100. Compare only those in one
 row or table. The end-to-end figures from a quiet machine are in [docs/benchmarks.md](../docs/benchmarks.md).
 
+The design that followed, and replaced much of this, is in [The leader decides](leader-decides.md).
+
 ## The problem
 
 At a million attempts a second, the click loops took 3.2 to 4.0 of 10 cores: 1.1 to 1.3 µs an attempt on each of three

@@ -1,5 +1,7 @@
 # The id index
 
+This is the index of 0.1.0. [The leader decides](leader-decides.md) and [One copy of the rows](one-copy.md) changed it.
+
 ## The problem
 
 Every attempt asks whether its id was seen in the last 24 h 5 min. That is 2 billion ids for Lanternfield, up to 700 million in

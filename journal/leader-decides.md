@@ -14,7 +14,7 @@ not their caches. Compare only figures in one row or table.
 | design | a follower | after an election | built |
 |---|---|---|---|
 | Every replica looks up every id | does all the work | serves at once | yes: 0.1.0, and as a [patch](experiments/every-replica-decides.patch) on the new index |
-| **The leader looks up before it proposes, and logs its findings** | appends, counts and fills its table | indexes the open segment, about 30 ms | yes |
+| **The leader looks up before it proposes, and logs its findings** | appends, counts and fills its table | indexes the open segment, by estimate 30 ms | yes |
 | The leader logs its findings in a later entry | the same, an entry behind | first decides what has no findings | no |
 | Followers copy the leader's checkpoints | fills its table | first applies a segment or two | [earlier](click-path-speed.md#who-decides), and not again |
 
@@ -25,9 +25,9 @@ recent segments in memory: only the fingerprint table, which can be filled a seg
 pipelined. Entries of up to 6 MiB make up for that: one shard takes a million attempts a second if a cycle is under 140 ms.
 
 Findings that don't hold where their entry applies are found again by the same code. That one rule covers cuts and the logs of 0.1.0,
-and is why the losing design is a patch of three lines.
+and is why the losing design is a patch of a few lines.
 
-Copying checkpoints would still save two followers' parsing, counting and verdicts, about 0.25 µs by the profile. It is a second path with a
+Copying checkpoints would still save two followers' parsing, counting and verdicts, about 0.2 µs by the profile. It is a second path with a
 slower failover, so we left it.
 
 A wrong finding now reaches every replica. Before, it reached the ledger just the same, since only the leader delivers. The archive has
@@ -35,7 +35,29 @@ no trace of findings, and `WrongLeaderTest` shows that seals stay exact.
 
 ## Results
 
-Being measured.
+Three nodes at 1.5 million attempts a second, one run each, back to back, on one build with and without the patch. Parts are
+the profile's shares of the total, in ns an attempt over all replicas.
+
+| | lookups | appending, counting, verdicts | fingerprint table | locators, verdict runs | the loops' other work | all of these | whole cluster | p99 |
+|---|---|---|---|---|---|---|---|---|
+| **The leader decides** | 365 | 269 | 169 | 88 | 107 | 1,000 | 3,330 | 62 ms |
+| Every replica decides | 1,166 | 273 | 155 | 87 | 111 | 1,790 | 4,150 | 125 ms |
+
+The loser's followers also read Parquet files that they had copied past the page cache. **The budget of 0.75 µs is missed**: it is 1.0, down from about 2.2.
+What is left is flat. The largest items are 75 ns each: the table's cache misses, and old retries' files.
+In a traced run at that rate, an entry took the leader 0.41 µs an attempt to look up and join, and 0.10 to apply, so one loop could do about 2 million a second.
+
+[`IdIndexBenchmark`](../docs/internals/id-index.md#measuring), at a load of 35 to 45, in each run's last quarter. Its ids span a day of stamps, so
+the table takes no room for growth:
+
+| run | leader's lookup, ns | append | locator and table | table, B/id | restart |
+|---|---|---|---|---|---|
+| 90 million UUIDs | 263 | 31 | 93 | 3.8 | 1.3 s |
+| steady expiry, `-Dids=60000000 -DhorizonIds=20000000` | 227 | 29 | 58 | 4.1 | 0.3 s |
+| a quarter of the memory, `-Dids=20000000 -DbudgetMb=20` | 2,830 | 35 | 171 | 1.1 | 0.6 s |
+| `-Dids=20000000 -Dshape=SEQUENTIAL` | 204 | 30 | 76 | 3.7 | 0.3 s |
+| 128 characters, `-Dids=8000000 -Dshape=LONG` | 228 | 50 | 100 | 3.7 | 0.1 s |
+| one id, `-Dids=12000000 -Dshape=SAME` | 189 | 55 | 13 | 0 | 0.0 s |
 
 ## The table's growth
 
@@ -47,7 +69,7 @@ CPU. A table with a steady day of ids doesn't grow, but every benchmark does.
 | Counts in an array of their own, so that an insert waits for no line; 21 entries a line in place of 20, spent on steps of 1.4 in place of 1.3 | locator and table: 167 → 115 | kept |
 | Lines probed by address, in one segment that spans all memory | search: 117–142 → 77 | kept; an earlier trial had seen no gain |
 | `malloc` and `free` in place of shared arenas, whose closing stopped all threads some 700 times a second | about 10 | kept |
-| Room for as many ids again as came in the last minute | see the results | kept |
+| Room for as many ids again as came in the last minute | building parts again: 48 → 34, in profiles at different rates | kept |
 | Huge pages for the table | cache misses: 65 → 38 | dropped: it needs an allocator of our own, for 1% |
 | Newer tables beside a full one | by arithmetic saves 55 on each replica, and costs the leader 90 | not built |
 
@@ -58,7 +80,7 @@ growing fast, and then near 8 for each of the last minute's ids.
 
 We traced each entry's lookup, commit and apply, in elapsed and CPU time, beside the collector's log.
 
-- **At 1.5 million a second** no step took over 37 ms of CPU, yet p99 was 98 to 350 ms. We guessed at background threads taking the cores;
+- **At 1.5 million a second** the slowest steps took at most 37 ms of CPU, yet p99 was 98 to 350 ms. We guessed at background threads taking the cores;
   lowering their priority changed nothing. It was the collector. The young generation grew to 2.4 GB, segments' arrays took the rest of the heap, and
   a collection had nowhere to copy to. Then 1.6 GB of garbage counted as old, and marking ran without a break for 15 s, up to a full
   collection. With the young generation held to a fifth of the heap, p99 went from 98 to 45 ms.
@@ -66,7 +88,7 @@ We traced each entry's lookup, commit and apply, in elapsed and CPU time, beside
   on another thread. Clicks queued behind verdicts; now they pass them. And unsaved histories were six objects each, which every collection
   copied; now they are one array.
 - **A sender that replays old clicks** makes the leader read files for each, 45 µs on a machine short of page cache. Sharing those reads among the cores
-  took an attempt from about 18 to 13 µs of elapsed time, and to 29 µs of CPU, on the busy machine. Such a sender still slows the shard's other clicks.
+  took an attempt from 15–19 to 10–13 µs of elapsed time, and to 23–29 µs of CPU, on the busy machine. Such a sender still slows the shard's other clicks.
 
 ## What went wrong
 
@@ -80,5 +102,7 @@ which only an unbroken chain of daily retries makes. It matters only if the segm
 ## Not done
 
 - Inserting ids into the open segment's table during the lookup would save the leader about 45 ns, and need the undo after all.
-- Followers could make batches only when they need them, saving about 100 ns. Batches would have to close by count, not by size.
+- Followers could make batches only when they need them, saving about 60 ns. Batches would have to close by count, not by size.
+- A void follows its id's retries back to the click, with a read for each segment that has one. If the latest is still in memory, that happens on the
+  loop: by arithmetic 3 ms for an id that was repeated in each of a day's 700 segments, and 0.4 s after two months of that.
 - Segment arrays are not reused, because queries and the archive's writer read them on other threads with no lease.

@@ -103,6 +103,8 @@ final class IdIndexBenchmark {
             roll();
         }
         IdCheckpoint checkpoint = writing.get();
+        // The last segment's Parquet file is written after its checkpoint.
+        writer.submit(() -> {}).get();
         System.out.printf("disk: locators %.2f B/click%n", bytes(checkpoint, ".locator") / (double) IDS);
         index.close();
         long startNs = System.nanoTime();
