@@ -47,6 +47,9 @@ The loser's followers also read Parquet files that they had copied past the page
 What is left is flat. The largest items are 75 ns each: the table's cache misses, and old retries' files.
 In a traced run at that rate, an entry took the leader 0.41 µs an attempt to look up and join, and 0.10 to apply, so one loop could do about 2 million a second.
 
+With long ids, 30% retries and half the clicks late, all at once and at a million a second, these parts took 2,210 ns and the cluster 5,950. Lookups
+were 1,280 of that, about half of it reading old retries' ids from files.
+
 [`IdIndexBenchmark`](../docs/internals/id-index.md#measuring), at a load of 35 to 45, in each run's last quarter. Its ids span a day of stamps, so
 the table takes no room for growth:
 
@@ -86,7 +89,7 @@ We traced each entry's lookup, commit and apply, in elapsed and CPU time, beside
   collection. With the young generation held to a fifth of the heap, p99 went from 98 to 45 ms.
 - **At 50,000 verdicts a second** there were three causes, by the code and the profiles. Each void read files on the loop, for 15 to 40 µs; now that happens beforehand,
   on another thread. Clicks queued behind verdicts; now they pass them. And unsaved histories were six objects each, which every collection
-  copied; now they are one array.
+  copied; now they are one array. Beside 250,000 attempts a second, the confirmation p99 is then 31 ms; 0.1.0's was 335, on a heap that was not pre-touched, which was a fourth cause.
 - **A sender that replays old clicks** makes the leader read files for each, 45 µs on a machine short of page cache. Sharing those reads among the cores
   took an attempt from 15–19 to 10–13 µs of elapsed time, and to 23–29 µs of CPU, on the busy machine. Such a sender still slows the shard's other clicks.
 
