@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import java.util.function.IntPredicate;
 

@@ -3,6 +3,7 @@ package clickledger.core.clicks;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.salting.OpenBatch;
 import clickledger.core.verdicts.Charge;
 import clickledger.core.verdicts.VoidChanges;

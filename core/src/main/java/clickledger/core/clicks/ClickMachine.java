@@ -9,6 +9,7 @@ import clickledger.core.ids.Repeats;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import clickledger.core.salting.HeavyHitters;

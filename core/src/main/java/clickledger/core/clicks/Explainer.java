@@ -16,6 +16,7 @@ import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.verdicts.AnsweredVerdict;

@@ -13,6 +13,7 @@ import clickledger.core.ids.RowSearch.Found;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.ids.VerdictRow;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;

@@ -1,6 +1,6 @@
 package clickledger.core.clicks;
 
-import static clickledger.core.clicks.ClickRules.HORIZON_MS;
+import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.ids.Decision;
 import clickledger.core.ids.IdHistory;
@@ -9,6 +9,7 @@ import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
 import clickledger.core.verdicts.Charge;
 import java.util.List;

@@ -12,7 +12,6 @@ public final class AttemptColumns {
     private final long[] adIds = new long[CAPACITY];
     private final long[] eventTimesMs = new long[CAPACITY];
     private final long[] costsMicros = new long[CAPACITY];
-    private final int[] sourceLengths = new int[CAPACITY];
     private byte[] array = new byte[0];
     private int size;
 
@@ -25,7 +24,6 @@ public final class AttemptColumns {
             adIds[count] = row.adId();
             eventTimesMs[count] = row.eventTimeMs();
             costsMicros[count] = row.costMicros();
-            sourceLengths[count] = row.sourceLength();
         }
         starts[count] = row.end();
         array = row.array();
@@ -65,10 +63,5 @@ public final class AttemptColumns {
 
     public long costMicros(int row) {
         return costsMicros[row];
-    }
-
-    /** The source is the last bytes of the row, unless this is {@link AttemptRows#NO_SOURCE}. */
-    public int sourceLength(int row) {
-        return sourceLengths[row];
     }
 }

@@ -2,12 +2,12 @@ package clickledger.core.rules;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.clicks.Search;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.ids.IdHistory.ClickKey;
 import clickledger.core.ids.VerdictRow;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;

@@ -2,12 +2,12 @@ package clickledger.core.rules;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.clicks.Search;
 import clickledger.core.clicks.Search.Burst;
 import clickledger.core.ids.ClickFilter;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

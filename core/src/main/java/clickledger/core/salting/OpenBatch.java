@@ -66,7 +66,7 @@ public final class OpenBatch {
             partials.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
             saltedChanges++;
         } else {
-            append(advertiserId, adId, PartialCounts.slice(minute, billingPeriod, kind), 1, costMicros);
+            append(advertiserId, adId, Sums.slice(minute, billingPeriod, kind), 1, costMicros);
         }
     }
 
@@ -108,9 +108,9 @@ public final class OpenBatch {
                 part,
                 advertiserId,
                 adId,
-                PartialCounts.minuteOf(slice),
-                PartialCounts.periodOf(slice),
-                PartialCounts.kindOf(slice),
+                Sums.minuteOf(slice),
+                Sums.periodOf(slice),
+                Sums.kindOf(slice),
                 count,
                 costMicros);
         full |= part.size() >= FULL_PART_BYTES;

@@ -1,28 +1,19 @@
 package clickledger.core.salting;
 
+import static clickledger.core.salting.Sums.AD;
+import static clickledger.core.salting.Sums.ADVERTISER;
+import static clickledger.core.salting.Sums.COST;
+import static clickledger.core.salting.Sums.COUNT;
+import static clickledger.core.salting.Sums.MAX_CHANGES;
+import static clickledger.core.salting.Sums.SLICE;
+import static clickledger.core.salting.Sums.SUM_LONGS;
+
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
 /** Sums changes by ad, window, billing period and kind, and gives the sums back in the order of their first change. */
 final class PartialCounts {
-    /** Receives one sum. */
-    interface Sink {
-        void accept(long advertiserId, long adId, long slice, long count, long costMicros);
-    }
-
     private static final int MAX_KEYS = 1 << 17;
-
-    /** At 10^12 micros a change, this many sum to less than 2^62. */
-    private static final int MAX_CHANGES = 1 << 22;
-
-    /** A sum is five longs. */
-    private static final int ADVERTISER = 0;
-
-    private static final int AD = 1;
-    private static final int SLICE = 2;
-    private static final int COUNT = 3;
-    private static final int COST = 4;
-    private static final int SUM_LONGS = 5;
 
     private long[] sums = new long[8 * SUM_LONGS];
 
@@ -32,25 +23,8 @@ final class PartialCounts {
     private int keys;
     private int changes;
 
-    /** A window, a billing period and a kind, in one word. */
-    static long slice(int minute, int period, int kind) {
-        return ((long) minute << 32) | Integer.toUnsignedLong((period << 2) | kind);
-    }
-
-    static int minuteOf(long slice) {
-        return (int) (slice >> 32);
-    }
-
-    static int periodOf(long slice) {
-        return (int) slice >> 2;
-    }
-
-    static int kindOf(long slice) {
-        return (int) slice & 3;
-    }
-
     void add(long advertiserId, long adId, int minute, int period, int kind, long costMicros) {
-        long slice = slice(minute, period, kind);
+        long slice = Sums.slice(minute, period, kind);
         int slot = slotOf(advertiserId, adId, slice);
         int at = (slots[slot] - 1) * SUM_LONGS;
         if (at < 0) {
@@ -75,7 +49,7 @@ final class PartialCounts {
         return keys >= MAX_KEYS || changes >= MAX_CHANGES;
     }
 
-    void drainTo(Sink sink) {
+    void drainTo(Sums.Sink sink) {
         for (int at = 0; at < keys * SUM_LONGS; at += SUM_LONGS) {
             sink.accept(sums[at + ADVERTISER], sums[at + AD], sums[at + SLICE], sums[at + COUNT], sums[at + COST]);
         }

@@ -1,27 +1,25 @@
 package clickledger.core.salting;
 
+import static clickledger.core.salting.Sums.AD;
+import static clickledger.core.salting.Sums.ADVERTISER;
+import static clickledger.core.salting.Sums.COST;
+import static clickledger.core.salting.Sums.COUNT;
+import static clickledger.core.salting.Sums.MAX_CHANGES;
+import static clickledger.core.salting.Sums.SLICE;
+import static clickledger.core.salting.Sums.SUM_LONGS;
+
 /**
  * Sums the changes of ads that are clicked often, without finding out which those are. Each key has one slot, and takes
  * it from whichever key had it, whose sum then leaves. A hot key meets itself there many times before it is displaced,
  * and a cold one leaves with a count of one.
  */
 final class RecentSums {
-    /** At 10^12 micros a change, this many sum to less than 2^62. */
-    private static final int MAX_CHANGES = 1 << 22;
-
-    /** A sum is five longs. A slot whose count is 0 is free. */
-    private static final int ADVERTISER = 0;
-
-    private static final int AD = 1;
-    private static final int SLICE = 2;
-    private static final int COUNT = 3;
-    private static final int COST = 4;
-    private static final int SUM_LONGS = 5;
-
     private static final int BLOCK_CHANGES = 128;
 
-    private final PartialCounts.Sink sink;
+    private final Sums.Sink sink;
     private final int slotBits;
+
+    /** A slot whose count is 0 is free. */
     private final long[] slots;
 
     /** Changes that wait for their turn, each as a sum. Its turn leaves in its place the sum that it displaced. */
@@ -35,14 +33,14 @@ final class RecentSums {
     @SuppressWarnings("unused")
     private long fetched;
 
-    RecentSums(int slotBits, PartialCounts.Sink sink) {
+    RecentSums(int slotBits, Sums.Sink sink) {
         this.slotBits = slotBits;
         this.sink = sink;
         slots = new long[SUM_LONGS << slotBits];
     }
 
     void add(long advertiserId, long adId, int minute, int period, int kind, long costMicros) {
-        long slice = PartialCounts.slice(minute, period, kind);
+        long slice = Sums.slice(minute, period, kind);
         long hash =
                 advertiserId * 0xC2B2_AE3D_27D4_EB4FL + adId * 0x9E37_79B9_7F4A_7C15L + slice * 0xD6E8_FEB8_6659_FD93L;
         int at = held * SUM_LONGS;

@@ -1,7 +1,7 @@
 package clickledger.core.verdicts;
 
-import static clickledger.core.clicks.ClickRules.VERDICT_REACH_MS;
-import static clickledger.core.clicks.ClickRules.VOID_WAIT_MS;
+import static clickledger.core.model.ClickRules.VERDICT_REACH_MS;
+import static clickledger.core.model.ClickRules.VOID_WAIT_MS;
 
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;

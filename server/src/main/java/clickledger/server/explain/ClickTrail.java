@@ -2,9 +2,9 @@ package clickledger.server.explain;
 
 import clickledger.core.clicks.Change;
 import clickledger.core.clicks.ChangeReads;
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
 import clickledger.server.api.InvoiceRoutes.Invoice;

@@ -1,6 +1,5 @@
 package clickledger.storage.ids;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
@@ -8,6 +7,7 @@ import clickledger.core.ids.Repeats;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;

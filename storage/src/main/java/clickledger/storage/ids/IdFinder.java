@@ -1,10 +1,10 @@
 package clickledger.storage.ids;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.FiledClick;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ClickRules;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -1,12 +1,12 @@
 package clickledger.storage.ids;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.IdCheckpoint;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.ClickRules;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,10 +1,10 @@
 package clickledger.storage.ids;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.Repeats;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;

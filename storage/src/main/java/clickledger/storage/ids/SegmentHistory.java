@@ -1,12 +1,12 @@
 package clickledger.storage.ids;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.IdHistory;
 import clickledger.core.ids.RowSearch;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ClickRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,7 +2,6 @@ package clickledger.storage.ids;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.ClickFilter;
 import clickledger.core.ids.Decision;
@@ -10,6 +9,7 @@ import clickledger.core.ids.RowSearch;
 import clickledger.core.ids.SegmentInfo;
 import clickledger.core.ids.StoredAttempt;
 import clickledger.core.ids.VerdictRow;
+import clickledger.core.model.ClickRules;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,11 +1,11 @@
 package clickledger.storage.ids;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.ClickRules;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

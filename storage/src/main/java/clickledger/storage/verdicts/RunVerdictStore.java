@@ -1,10 +1,10 @@
 package clickledger.storage.verdicts;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.verdicts.VerdictStore;

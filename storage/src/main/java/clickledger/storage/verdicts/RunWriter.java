@@ -1,9 +1,9 @@
 package clickledger.storage.verdicts;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.ClickRules;
 import java.nio.ByteBuffer;
 
 /** Writes a run: a version byte, the items in order, the {@link Buckets} directory, and the ids that still wait. */

@@ -1,6 +1,6 @@
 package clickledger.storage.verdicts;
 
-import clickledger.core.clicks.ClickRules;
+import clickledger.core.model.ClickRules;
 
 /**
  * Fingerprints of the ids for which a void began to wait today or yesterday. A restart may count a wait that has ended, which costs a read and nothing else.

@@ -2,9 +2,9 @@ package clickledger.storage.ids;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.SplittableRandom;
 import java.util.UUID;

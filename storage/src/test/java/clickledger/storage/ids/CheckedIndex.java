@@ -3,7 +3,6 @@ package clickledger.storage.ids;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.ArchivedRows;
 import clickledger.core.ids.ClickFilter;
 import clickledger.core.ids.Decision;
@@ -21,6 +20,7 @@ import clickledger.core.ids.VerdictRow;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,9 +2,9 @@ package clickledger.storage.ids;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.IdCheckpoint;
 import clickledger.core.io.FileRef;
+import clickledger.core.model.ClickRules;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;

@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.IdCheckpoint;
 import clickledger.core.io.FileRef;
+import clickledger.core.model.ClickRules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

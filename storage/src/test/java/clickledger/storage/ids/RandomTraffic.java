@@ -1,7 +1,7 @@
 package clickledger.storage.ids;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;

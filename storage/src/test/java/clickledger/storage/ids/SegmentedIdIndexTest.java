@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import clickledger.core.clicks.ClickRules;
 import clickledger.core.ids.IdCheckpoint;
 import clickledger.core.ids.IdIndex;
 import clickledger.core.ids.KnownClick;
@@ -16,6 +15,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;

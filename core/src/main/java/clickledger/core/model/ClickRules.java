@@ -1,6 +1,4 @@
-package clickledger.core.clicks;
-
-import clickledger.core.model.ItemStatus;
+package clickledger.core.model;
 
 /** The time limits in the rules of counting. Every limit includes its border. */
 public final class ClickRules {
