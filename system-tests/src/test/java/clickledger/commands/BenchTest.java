@@ -26,4 +26,20 @@ class BenchTest {
         assertThat(bench.lastLineAsJson().get("recovery_seconds").asDouble()).isPositive();
         assertThat(directory).isEmptyDirectory();
     }
+
+    /** Most of its time is the wait for a whole minute, the only moment at which a billing day can end. */
+    @Test
+    void aDayEndsAndIsSealedDuringTheLoad(@TempDir Path directory) throws IOException {
+        Command bench = clickledger(
+                        "bench --json --nodes 1 --seal-after 10s --warm-up 1s --duration 12s --scale 0.0002 --rate 1000"
+                                + " --reads 0 --set memory.heap=512m --port",
+                        Ports.free(),
+                        "--tmp",
+                        directory)
+                .succeeded();
+
+        assertThat(bench.err()).containsPattern("(?s)period (\\S+) ends.*period \\1 sealed \\d+\\.\\d s after its cut");
+        assertThat(bench.lastLineAsJson().get("exact").asBoolean()).isTrue();
+        assertThat(directory).isEmptyDirectory();
+    }
 }

@@ -43,8 +43,10 @@ class ArchiveProtocolTest {
 
     private final Scheduler scheduler = new Scheduler(1);
     private final Set<Integer> cannotFetch = new HashSet<>();
+    private final Set<Integer> cannotWrite = new HashSet<>();
     private final List<Integer> writers = new ArrayList<>();
     private boolean eachWriteDiffers;
+    private boolean memoryLasts;
     private int clicks;
     private final World world = new World(scheduler, spec(), 3, this::open);
     private final Inspector inspector = new Inspector(world);
@@ -59,6 +61,28 @@ class ArchiveProtocolTest {
 
         assertEveryNodeHoldsExactlyTheListedFiles(6);
         assertThat(writers).hasSize(6).containsOnly(leader().id());
+    }
+
+    @Test
+    void aBurstOfSegmentsIsWrittenOnceIfMemoryLasts() {
+        memoryLasts = true;
+        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(Node::start);
+        fill(6);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(6);
+        assertThat(writers).hasSize(6).containsOnly(leader().id());
+    }
+
+    @Test
+    void aLeaderThatCannotWriteHasAnotherNodeDoItAndCopiesTheFile() {
+        Node leader = leader();
+        cannotWrite.add(leader.id());
+        fill(1);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(1);
+        assertThat(leader()).isSameAs(leader);
+        assertThat(writers).startsWith(leader.id()).hasSize(2).doesNotHaveDuplicates();
     }
 
     @Test
@@ -199,6 +223,9 @@ class ArchiveProtocolTest {
     private Replica open(ReplicaContext context, Checkpoint checkpoint) {
         ArchiveFormat format = Interposer.wrap(ArchiveFormat.class, new ParquetArchive(), "write", (store, write) -> {
             writers.add(context.node());
+            if (cannotWrite.contains(context.node())) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "no writing");
+            }
             return eachWriteDiffers ? unrepeatable((FileStore) store) : write.apply(store);
         });
         ReplicaContext flaky = Interposer.wrap(
@@ -208,7 +235,10 @@ class ArchiveProtocolTest {
                 (from, fetch) -> cannotFetch.contains(context.node())
                         ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no copying"))
                         : fetch.apply(from));
-        return Product.replicas(format).open(flaky, checkpoint);
+        Replica.Factory replicas = memoryLasts && context.shard().equals(SHARD)
+                ? Product.clicks(Product.ROOMY_NODE, format)
+                : Product.replicas(format);
+        return replicas.open(flaky, checkpoint);
     }
 
     /** Segment 0 as a node with another version of the compressor might write it: never the same bytes twice. */

@@ -16,6 +16,9 @@ final class Product {
     /** By node, since no answer may depend on how much memory a replica has. */
     private static final long[] ID_MEMORY_BYTES = {1 << 20, 1, 16 << 10};
 
+    /** The node that has the most of it. */
+    static final int ROOMY_NODE = 3;
+
     private static final long MAX_OUTBOX_BYTES = 1024;
 
     private Product() {}
