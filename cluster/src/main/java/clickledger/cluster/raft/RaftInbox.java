@@ -157,7 +157,10 @@ final class RaftInbox implements AutoCloseable {
     }
 
     private boolean follows(long term) {
-        return division.getInfo().getCurrentTerm() == term && division.getInfo().isFollower() && log.keptTerm() == term;
+        return division.getInfo().isAlive()
+                && division.getInfo().getCurrentTerm() == term
+                && division.getInfo().isFollower()
+                && log.keptTerm() == term;
     }
 
     private byte[] rejected(AppendEntriesReplyProto reply) {
