@@ -12,6 +12,9 @@ import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.replica.Refusal;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +78,50 @@ class WideRankingTest {
 
         assertThat(shard.await(rankedFirst)).isFalse();
         assertThat(((TopAds) shard.await(ranked)).ads()).hasSize(1);
+    }
+
+    /** Each ranking under way holds sums of all the ads, so one caller could otherwise fill the node's heap. */
+    @Test
+    void manyRangesAtOnceTakeTheMemoryOfAFew() {
+        long forOne = bytesAllocatedUntilTheFirstAnswer(1);
+        shard.restart();
+        shard.loop().run(0);
+
+        assertThat(bytesAllocatedUntilTheFirstAnswer(30)).isLessThan(5 * forOne);
+    }
+
+    @Test
+    void aFloodOfRangesIsRefusedForItsOwnAdvertiserOnly() {
+        shard.loop().holdQueries(true);
+        List<CompletableFuture<?>> flood = askForRanges(MINUTES / 2, MINUTES);
+        CompletableFuture<?> other = shard.replica().handle(new ReadTopAds(18, TimeRange.ALL, null, Page.first(1)));
+        shard.loop().run(0);
+        assertThat(Refusal.of(flood.getLast().exceptionNow()).code()).isEqualTo(Refusal.Code.OVERLOADED);
+
+        shard.loop().holdQueries(false);
+        assertThat(((TopAds) shard.await(other)).ads()).isEmpty();
+        assertThat(flood).allMatch(CompletableFuture::isDone);
+        check(MINUTES - 1, MINUTES, PUBLISHES);
+    }
+
+    private long bytesAllocatedUntilTheFirstAnswer(int ranges) {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        List<CompletableFuture<?>> answers = askForRanges(0, ranges);
+        long bytes = shard.await(CompletableFuture.anyOf(answers.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> threads.getCurrentThreadAllocatedBytes() - before));
+        answers.forEach(
+                answer -> assertThat(((TopAds) shard.await(answer)).ads()).hasSize(1));
+        return bytes;
+    }
+
+    /** One range for each of these minutes, from there to the last. */
+    private List<CompletableFuture<?>> askForRanges(int from, int end) {
+        return IntStream.range(FIRST_MINUTE + from, FIRST_MINUTE + end)
+                .mapToObj(minute -> new TimeRange(minute * 60_000L, START_MS))
+                .<CompletableFuture<?>>map(
+                        range -> shard.replica().handle(new ReadTopAds(17, range, null, Page.first(1))))
+                .toList();
     }
 
     private void check(int from, int end, int publishes) {

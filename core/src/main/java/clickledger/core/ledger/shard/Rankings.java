@@ -28,6 +28,7 @@ final class Rankings {
 
     private final Loop loop;
     private final Shelf shelf;
+    private final RankingTurns turns;
 
     /** Least recently used first. The rankings complete on query threads. */
     private final SequencedMap<Selection, CompletableFuture<Ranking>> kept = new LinkedHashMap<>();
@@ -35,6 +36,7 @@ final class Rankings {
     Rankings(Loop loop, Shelf shelf) {
         this.loop = loop;
         this.shelf = shelf;
+        turns = new RankingTurns(loop);
     }
 
     CompletableFuture<TopAds> read(ReadTopAds request) {
@@ -57,21 +59,27 @@ final class Rankings {
         CompletableFuture<Ranking> found = kept.get(selection);
         if (found == null || found.isCompletedExceptionally()) {
             evict();
-            List<Ranking> relatives = kept.values().stream()
-                    .map(Rankings::finished)
-                    .filter(Objects::nonNull)
-                    .filter(ranking -> ranking.selection().advertiserId() == selection.advertiserId())
-                    .toList();
-            // What the new ranking follows on from is seldom wanted again, and must not displace other ranges.
-            relatives.stream()
-                    .map(Ranking::selection)
-                    .filter(other -> other.throughPublish() < selection.throughPublish())
-                    .filter(other -> other.through(selection.throughPublish()).equals(selection))
-                    .forEach(older -> kept.putFirst(older, kept.remove(older)));
-            found = shelf.lend(view -> Ranking.of(view, selection, relatives, loop));
+            found = turns.take(selection.advertiserId(), () -> make(selection));
         }
         kept.putLast(selection, found);
         return found;
+    }
+
+    private CompletableFuture<Ranking> make(Selection selection) {
+        // Those that waited for their turn would otherwise all be kept.
+        evict();
+        List<Ranking> relatives = kept.values().stream()
+                .map(Rankings::finished)
+                .filter(Objects::nonNull)
+                .filter(ranking -> ranking.selection().advertiserId() == selection.advertiserId())
+                .toList();
+        // What the new ranking follows on from is seldom wanted again, and must not displace other ranges.
+        relatives.stream()
+                .map(Ranking::selection)
+                .filter(other -> other.throughPublish() < selection.throughPublish())
+                .filter(other -> other.through(selection.throughPublish()).equals(selection))
+                .forEach(older -> kept.putFirst(older, kept.remove(older)));
+        return shelf.lend(view -> Ranking.of(view, selection, relatives, loop));
     }
 
     private void evict() {
