@@ -35,7 +35,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Opens the folders that earlier releases wrote with {@code fixtures/write.sh}: one node with a sealed day, an open day
+ * Opens the folders that each release wrote with {@code fixtures/write.sh}: one node with a sealed day, an open day
  * that is partly in checkpoints and partly in the logs, and a backup. Their admin tokens are good for nothing else.
  */
 class FixtureTest {
@@ -45,12 +45,12 @@ class FixtureTest {
     Path folder;
 
     static List<String> releases() {
-        return List.of("0.1.0");
+        return List.of("0.1.0", "0.2.0");
     }
 
     @ParameterizedTest
     @MethodSource("releases")
-    void aDataDirectoryOfAnEarlierReleaseOpensAndGoesOn(String release) throws IOException {
+    void aDataDirectoryOfAnyReleaseOpensAndGoesOn(String release) throws IOException {
         try (ManualCluster cluster = new ManualCluster(unpack(release), NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
             List<Map<String, Object>> known = List.of(
@@ -68,7 +68,7 @@ class FixtureTest {
 
     @ParameterizedTest
     @MethodSource("releases")
-    void aBackupOfAnEarlierReleaseIsRestored(String release) throws IOException {
+    void aBackupOfAnyReleaseIsRestored(String release) throws IOException {
         unpack(release);
         Path restored = folder.resolve("restored");
         clickledger(
