@@ -24,10 +24,12 @@ final class ClickState {
     ClickState(ReplicaContext context, ClickShard.Builder parts, SavedShard saved) {
         this.context = context;
         archive = new Archive(context, parts.archive(), saved.archive(), new ArchiveOwner());
-        ids = parts.ids().open(context.spec(), context.files(), archive.rows(), saved.ids());
         VerdictStore verdicts =
                 parts.verdicts().open(context, saved.verdicts(), saved.machine().stampMs());
         outbox = new Outbox(context, saved.outbox());
+        // After all else that can fail, since only closing frees its memory, and a replica that fails to open is not
+        // closed.
+        ids = parts.ids().open(context.spec(), context.files(), archive.rows(), saved.ids());
         machine = new ClickMachine(
                 context.spec(),
                 context.shard().index(),
