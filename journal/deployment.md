@@ -45,3 +45,5 @@ Release 0.1.0 took 52 minutes on two cores that other builds also used, and thre
 - A node that was wiped while it joined a shard was never sent that shard again. This was a real stall, and is fixed.
 - Two test runs on one machine picked the same ports. A block of ports is now reserved by a socket.
 - A test expected every row of an import to be `accepted`. On a slow node the client sends rows again, and they are `duplicate`.
+
+With those mended, all 878 tests of commit aea3bee passed on the same two cores, in 43 minutes.
