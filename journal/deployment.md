@@ -8,6 +8,10 @@ systemd 252 ran as process 1 of a set of namespaces on each. Starting at boot wa
 The restored cluster had the same counts, answered an old click `duplicate` to an old token, refused the old certificate authority,
 showed its gap, and then took 250,000 attempts a second exactly.
 
+No day ended in that run. So one node of 0.2.0 later recounted and sealed two days under the same unit, in namespaces on one machine,
+and systemd brought it back after a SIGKILL. The upgrade from 0.1.0 was followed on three local nodes at 12,500 attempts a second, and
+was exact. Started on the upgraded data, 0.1.0 named the format that it can't read, and 0.2.0 served from it again afterwards.
+
 ## What it found
 
 | found | by | now |
