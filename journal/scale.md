@@ -47,6 +47,7 @@ A new process compiles for a minute, and its first segment costs half a second. 
 | 0ef0275; the load ended before the shrinking did | 124 | 441 |
 | fedf3ea, primed, beside the 100 machines | 142 | 429 |
 | a16818c, primed | 67 | 347 |
+| 9b882b1, primed | 55 | 439 |
 
 It is also the worst part of replacing two of five machines: for 20 s after the replacements were ready, p99 was up to 0.9 s in one run (62a9e7c) and 1.3 s in
 another (9b882b1), as much as at the failover itself. Keeping leads and clients off a new node for longer might help. We did not try it.
@@ -75,9 +76,10 @@ good for about 1.2 million/s through the tunnel.
 
 - We expected the batches from every click shard to every ledger shard to break first, and added a setting for fewer ledger shards. Deliveries
   became one a publish meanwhile, and the ledger's thread took 0.01 core at 100 nodes. The setting was removed.
-- We expected the id index to grow dearer through a day. It did not, with 330 million ids a node.
+- We expected the id index to grow dearer through a day. CPU an attempt moved by −2% and +6% in two runs, with 330 million ids a node.
 - The first full day's replay of old ids stopped at once. Some of the day's first clicks were late by hours, so by then they were rightly
-  too old, and the generator ends at any rejection.
+  too old, and the generator ends at any rejection. That day (a16818c, 2.48 billion attempts) was exact, and sealed in 167 s. The second day's replay
+  used `--late 0`, so the ids of the late clicks came with other times.
 - The generator's "longest gap" could be too low before 9b882b1, so for those runs the slowest confirmation is given in its place.
 
 ## What would break first at 1,000 nodes
