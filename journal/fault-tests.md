@@ -125,6 +125,33 @@ On one machine, three click replicas were made to replay a whole log of 0.1.0 wi
 size. Afterwards all nodes held the same files, byte for byte. Of three runs of `Soak` at `9ac7c7d`, one passed, and two ended early
 because a restarting node found its port taken: that machine gave outgoing connections the ports from 16384 on, which include the tests'.
 
+## After the last change
+
+Three schedules of faults were drawn at random. Each struck three fresh clusters at once, of five, three and five machines, for 350 s of load.
+So the nine runs make 52 minutes, of which 17 are distinct schedules. Faults of two nodes at a time spared the cluster of three.
+`log.keep=64m` made a node that was away copy files sooner than it would by default.
+
+| build | faults | rows archived | recorded items confirmed | violations |
+|---|---|---|---|---|
+| `185d903` | 23 | 265 million | 4.7 million | none |
+| `e686dba`, two small fixes later | 20, with a machine destroyed and replaced. That delayed the last two past the load | 266 million | 5.9 million | none |
+| `e686dba` | 23 | 266 million | 5.9 million | none |
+
+[The manual](../docs/internals/fault-tests.md#results) has the gaps. Those over 2 s, other than after all nodes lost power, were:
+
+| gap | when | why |
+|---|---|---|
+| 6.6 and 6.9 s | One slow disk, under a click leader, while two nodes that had just started caught up | **Not mended.** The leaders logged the stall only after 5 to 6 s. Our guess is that their loops waited for a read, so that no entry waited for the log, which is all that the check looks at |
+| 13.0 and 8.2 s | A second node of three failed while an emptied one was still copying | There was no majority |
+| 2.6 s | 32 s after all nodes had lost power during a change of replicas | Not looked into |
+| 2.04 s | Just after a node was emptied, 15 s after a change of replicas began | Not looked into |
+
+Ledger publishes at this rate are far above the size from which followers borrow them, though we did not count the loans. The fault
+tests on one machine may stay below it.
+
+Two claims of the changelog were tried on one machine. A node of 0.2.0 and two of 0.1.0 refused each other, and the two went on serving. 0.1.0
+refused the click shards' data of 0.2.0, which 0.2.0 then opened again.
+
 ## The dedupe state
 
 `clickledger load --scale 1 --scenario dedupe-state` ran three times on separate machines, with `memory.ids=200m`. About 730 MB of

@@ -43,7 +43,10 @@ outcome "not stored" 60.
 | `104dfea`, before tuning | 100,000 | 19 minutes on 8 busy threads | The six failures of the audit above, and no other |
 | `e2160c0`, with retention and backup | 30,000 | 10 minutes on 4 | None failed. Stopped because the click log changed |
 | `e0203b3`, with the followers' shortcut | 60,000 | 23 minutes on 4 | None failed. Stopped because the shortcut was taken out |
-| `89ce8dc`, after tuning | 30,000 | 10 minutes on 4 | None failed. Stopped for lack of time, so no full 100,000 has run on the tuned code |
+| `89ce8dc`, after tuning | 30,000 | 10 minutes on 4 | None failed. Stopped for lack of time |
+| `85430de` and `bbf3169`, during the redesign | 30,000 and 40,000 | 4 and 8 minutes on 8 | None failed |
+| `185d903`, after it | 100,000 | 16 minutes on 8 | None failed, over 23.6 million confirmed items and 360,000 seals |
+| `e686dba`, two small fixes later | 55,000 other seeds | 9 minutes on 8 | None failed |
 
 We expected many more product bugs. The likely reason is that each part had been tested against the same model by itself
 before they met, and that every request was idempotent from the start. The simulation doesn't see Ratis, threads or DuckDB,
