@@ -56,7 +56,7 @@ Wrong guesses:
   With direct I/O they got 3,900 MB/s. The limit was the first touch of fresh page cache in a virtual machine.
 - **That deciding on one replica doesn't pay.** The first attempt was timed on a machine with a load of 90. With cores set aside for timing, the
   second saved a fifth of all CPU.
-- **That the periodic stalls were the id table's.** They were [the collector's](jvm.md).
+- **That the periodic stalls were the id table's.** They were [the collector's](leader-decides.md).
 
 ## What would come next
 
