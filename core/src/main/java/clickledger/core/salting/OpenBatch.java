@@ -3,6 +3,7 @@ package clickledger.core.salting;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
+import clickledger.core.ledger.Sums;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Partitions;
 import java.util.ArrayList;

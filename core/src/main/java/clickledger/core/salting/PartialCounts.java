@@ -1,13 +1,14 @@
 package clickledger.core.salting;
 
-import static clickledger.core.salting.Sums.AD;
-import static clickledger.core.salting.Sums.ADVERTISER;
-import static clickledger.core.salting.Sums.COST;
-import static clickledger.core.salting.Sums.COUNT;
-import static clickledger.core.salting.Sums.MAX_CHANGES;
-import static clickledger.core.salting.Sums.SLICE;
-import static clickledger.core.salting.Sums.SUM_LONGS;
+import static clickledger.core.ledger.Sums.AD;
+import static clickledger.core.ledger.Sums.ADVERTISER;
+import static clickledger.core.ledger.Sums.COST;
+import static clickledger.core.ledger.Sums.COUNT;
+import static clickledger.core.ledger.Sums.MAX_CHANGES;
+import static clickledger.core.ledger.Sums.SLICE;
+import static clickledger.core.ledger.Sums.SUM_LONGS;
 
+import clickledger.core.ledger.Sums;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 

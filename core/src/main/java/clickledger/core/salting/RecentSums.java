@@ -1,12 +1,14 @@
 package clickledger.core.salting;
 
-import static clickledger.core.salting.Sums.AD;
-import static clickledger.core.salting.Sums.ADVERTISER;
-import static clickledger.core.salting.Sums.COST;
-import static clickledger.core.salting.Sums.COUNT;
-import static clickledger.core.salting.Sums.MAX_CHANGES;
-import static clickledger.core.salting.Sums.SLICE;
-import static clickledger.core.salting.Sums.SUM_LONGS;
+import static clickledger.core.ledger.Sums.AD;
+import static clickledger.core.ledger.Sums.ADVERTISER;
+import static clickledger.core.ledger.Sums.COST;
+import static clickledger.core.ledger.Sums.COUNT;
+import static clickledger.core.ledger.Sums.MAX_CHANGES;
+import static clickledger.core.ledger.Sums.SLICE;
+import static clickledger.core.ledger.Sums.SUM_LONGS;
+
+import clickledger.core.ledger.Sums;
 
 /**
  * Sums the changes of ads that are clicked often, without finding out which those are. Each key has one slot, and takes

@@ -1,6 +1,14 @@
 package clickledger.core.ledger.publish;
 
+import static clickledger.core.ledger.Sums.AD;
+import static clickledger.core.ledger.Sums.ADVERTISER;
+import static clickledger.core.ledger.Sums.COST;
+import static clickledger.core.ledger.Sums.COUNT;
+import static clickledger.core.ledger.Sums.SLICE;
+import static clickledger.core.ledger.Sums.SUM_LONGS;
+
 import clickledger.core.ledger.DeltaRows;
+import clickledger.core.ledger.Sums;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
@@ -9,23 +17,11 @@ import java.util.Arrays;
  * them as they come leaves the publish a fraction to sort. It serves one publish after another, from one thread at a time.
  */
 public final class PendingSums {
-    static final int ADVERTISER = 0;
-    static final int AD = 1;
-
-    /** The minute, above the billing period, above the kind. */
-    static final int PLACE = 2;
-
-    static final int COUNT = 3;
-    static final int COST = 4;
-    static final int FIELDS = 5;
-
-    private static final int KIND_BITS = 2;
-    private static final int MINUTE_SHIFT = 32;
     private static final int MIN_SLOTS = 64;
     private static final int BLOCK_ROWS = 128;
 
     /** The sums, in the order of their first delta. */
-    private long[] fields = new long[MIN_SLOTS / 2 * FIELDS];
+    private long[] fields = new long[MIN_SLOTS / 2 * SUM_LONGS];
 
     /** Open addressing, at most half full. A slot holds a sum's number plus one, and in its spare bits a hash. */
     private int[] slots = new int[MIN_SLOTS];
@@ -33,7 +29,7 @@ public final class PendingSums {
     private int size;
     private long deltas;
     private long revisions;
-    private final long[] block = new long[BLOCK_ROWS * FIELDS];
+    private final long[] block = new long[BLOCK_ROWS * SUM_LONGS];
     private final long[] hashes = new long[BLOCK_ROWS];
 
     /** Keeps the compiler from dropping the loads of {@link #fetch}. */
@@ -57,7 +53,7 @@ public final class PendingSums {
             }
             fetch(count);
             for (int row = 0; row < count; row++) {
-                add(row * FIELDS, hashes[row]);
+                add(row * SUM_LONGS, hashes[row]);
             }
         }
     }
@@ -87,29 +83,13 @@ public final class PendingSums {
         }
     }
 
-    static long place(int minute, int period, int kind) {
-        return (long) minute << MINUTE_SHIFT | (long) period << KIND_BITS | kind;
-    }
-
-    static int minuteOf(long place) {
-        return (int) (place >> MINUTE_SHIFT);
-    }
-
-    static int periodOf(long place) {
-        return (int) place >>> KIND_BITS;
-    }
-
-    static int kindOf(long place) {
-        return (int) place & ((1 << KIND_BITS) - 1);
-    }
-
     private int unpack(DeltaRows rows) {
         int count = 0;
         for (; count < BLOCK_ROWS && rows.next(); count++) {
-            int at = count * FIELDS;
+            int at = count * SUM_LONGS;
             block[at + ADVERTISER] = rows.advertiserId();
             block[at + AD] = rows.adId();
-            block[at + PLACE] = place(rows.minute(), Math.max(0, rows.billingPeriod()), rows.kind());
+            block[at + SLICE] = Sums.slice(rows.minute(), Math.max(0, rows.billingPeriod()), rows.kind());
             block[at + COUNT] = rows.count();
             block[at + COST] = rows.costMicros();
             hashes[count] = hash(block, at);
@@ -127,7 +107,7 @@ public final class PendingSums {
             sum += slots[(int) hashes[row] & mask];
         }
         for (int row = 0; row < count; row++) {
-            int at = Math.max(0, (slots[(int) hashes[row] & mask] & mask) - 1) * FIELDS;
+            int at = Math.max(0, (slots[(int) hashes[row] & mask] & mask) - 1) * SUM_LONGS;
             sum += fields[at] + fields[at + COST];
         }
         fetched = sum;
@@ -139,7 +119,7 @@ public final class PendingSums {
         int tag = tagOf(hash, mask);
         int slot = (int) hash & mask;
         for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-            int at = ((slots[slot] & mask) - 1) * FIELDS;
+            int at = ((slots[slot] & mask) - 1) * SUM_LONGS;
             if ((slots[slot] & ~mask) == tag && hasKeyOf(at, from)) {
                 long count = fields[at + COUNT] + block[from + COUNT];
                 long cost = fields[at + COST] + block[from + COST];
@@ -151,23 +131,23 @@ public final class PendingSums {
                 return;
             }
         }
-        System.arraycopy(block, from, fields, size * FIELDS, FIELDS);
+        System.arraycopy(block, from, fields, size * SUM_LONGS, SUM_LONGS);
         slots[slot] = tag | ++size;
     }
 
     private boolean hasKeyOf(int at, int from) {
         return ((fields[at + ADVERTISER] ^ block[from + ADVERTISER])
                         | (fields[at + AD] ^ block[from + AD])
-                        | (fields[at + PLACE] ^ block[from + PLACE]))
+                        | (fields[at + SLICE] ^ block[from + SLICE]))
                 == 0;
     }
 
     private void resize(int slotCount) {
-        fields = Arrays.copyOf(fields, slotCount / 2 * FIELDS);
+        fields = Arrays.copyOf(fields, slotCount / 2 * SUM_LONGS);
         slots = new int[slotCount];
         int mask = slotCount - 1;
         for (int sum = 0; sum < size; sum++) {
-            long hash = hash(fields, sum * FIELDS);
+            long hash = hash(fields, sum * SUM_LONGS);
             int slot = (int) hash & mask;
             while (slots[slot] != 0) {
                 slot = (slot + 1) & mask;
@@ -181,6 +161,6 @@ public final class PendingSums {
     }
 
     private static long hash(long[] rows, int at) {
-        return HashCommon.mix(HashCommon.mix(HashCommon.mix(rows[at + ADVERTISER]) + rows[at + AD]) + rows[at + PLACE]);
+        return HashCommon.mix(HashCommon.mix(HashCommon.mix(rows[at + ADVERTISER]) + rows[at + AD]) + rows[at + SLICE]);
     }
 }

@@ -1,15 +1,16 @@
 package clickledger.core.ledger.publish;
 
-import static clickledger.core.ledger.publish.PendingSums.AD;
-import static clickledger.core.ledger.publish.PendingSums.ADVERTISER;
-import static clickledger.core.ledger.publish.PendingSums.COST;
-import static clickledger.core.ledger.publish.PendingSums.COUNT;
-import static clickledger.core.ledger.publish.PendingSums.FIELDS;
-import static clickledger.core.ledger.publish.PendingSums.PLACE;
-import static clickledger.core.ledger.publish.PendingSums.kindOf;
-import static clickledger.core.ledger.publish.PendingSums.minuteOf;
-import static clickledger.core.ledger.publish.PendingSums.periodOf;
+import static clickledger.core.ledger.Sums.AD;
+import static clickledger.core.ledger.Sums.ADVERTISER;
+import static clickledger.core.ledger.Sums.COST;
+import static clickledger.core.ledger.Sums.COUNT;
+import static clickledger.core.ledger.Sums.SLICE;
+import static clickledger.core.ledger.Sums.SUM_LONGS;
+import static clickledger.core.ledger.Sums.kindOf;
+import static clickledger.core.ledger.Sums.minuteOf;
+import static clickledger.core.ledger.Sums.periodOf;
 
+import clickledger.core.ledger.Sums;
 import clickledger.core.ledger.store.Row;
 
 /** A cursor over the summed deltas of one publish, sorted by window and billing period. */
@@ -54,17 +55,17 @@ final class SortedDeltas {
     SortedDeltas(PendingSums sums, int firstOpenPeriod) {
         fields = sums.fields();
         size = sums.size();
-        for (int start = 0; start < size * FIELDS; start += FIELDS) {
-            long place = fields[start + PLACE];
-            int period = Math.max(firstOpenPeriod, periodOf(place));
-            fields[start + PLACE] = PendingSums.place(minuteOf(place), period, kindOf(place));
+        for (int start = 0; start < size * SUM_LONGS; start += SUM_LONGS) {
+            long slice = fields[start + SLICE];
+            int period = Math.max(firstOpenPeriod, periodOf(slice));
+            fields[start + SLICE] = Sums.slice(minuteOf(slice), period, kindOf(slice));
             advertisers.include(fields[start + ADVERTISER]);
-            hours.include(Row.hourOf(minuteOf(place)));
+            hours.include(Row.hourOf(minuteOf(slice)));
             ads.include(fields[start + AD]);
             periods.include(period);
         }
         order = sort();
-        gathered = new long[Math.min(size, GATHERED_ROWS) * FIELDS];
+        gathered = new long[Math.min(size, GATHERED_ROWS) * SUM_LONGS];
     }
 
     /** Ids that were given out in sequence let the whole key fit one word, which is sorted in half the time. */
@@ -85,16 +86,16 @@ final class SortedDeltas {
     }
 
     private long appendMinuteAndPeriod(long key, int row) {
-        long place = field(row, PLACE);
-        return periods.append(key << MINUTE_OF_HOUR_BITS | minuteOf(place) % Row.HOUR_MINUTES, periodOf(place));
+        long slice = field(row, SLICE);
+        return periods.append(key << MINUTE_OF_HOUR_BITS | minuteOf(slice) % Row.HOUR_MINUTES, periodOf(slice));
     }
 
     private int hourOf(int row) {
-        return Row.hourOf(minuteOf(field(row, PLACE)));
+        return Row.hourOf(minuteOf(field(row, SLICE)));
     }
 
     private long field(int row, int field) {
-        return fields[row * FIELDS + field];
+        return fields[row * SUM_LONGS + field];
     }
 
     /** Moves to the next delta, if there is one. */
@@ -102,7 +103,7 @@ final class SortedDeltas {
         if (passed == size) {
             return false;
         }
-        at = passed % GATHERED_ROWS * FIELDS;
+        at = passed % GATHERED_ROWS * SUM_LONGS;
         if (at == 0) {
             gather();
         }
@@ -114,7 +115,7 @@ final class SortedDeltas {
     private void gather() {
         int rows = Math.min(GATHERED_ROWS, size - passed);
         for (int i = 0; i < rows; i++) {
-            System.arraycopy(fields, order[passed + i] * FIELDS, gathered, i * FIELDS, FIELDS);
+            System.arraycopy(fields, order[passed + i] * SUM_LONGS, gathered, i * SUM_LONGS, SUM_LONGS);
         }
     }
 
@@ -127,15 +128,15 @@ final class SortedDeltas {
     }
 
     int minute() {
-        return minuteOf(gathered[at + PLACE]);
+        return minuteOf(gathered[at + SLICE]);
     }
 
     int period() {
-        return periodOf(gathered[at + PLACE]);
+        return periodOf(gathered[at + SLICE]);
     }
 
     int kind() {
-        return kindOf(gathered[at + PLACE]);
+        return kindOf(gathered[at + SLICE]);
     }
 
     long count() {
