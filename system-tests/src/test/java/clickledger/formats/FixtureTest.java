@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
-import clickledger.cli.local.LocalPorts;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Ports;
@@ -21,11 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,10 +35,12 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Opens the folders that each release wrote with {@code fixtures/write.sh}: one node with a sealed day, an open day
- * that is partly in checkpoints and partly in the logs, and a backup. Their admin tokens are good for nothing else.
+ * that is partly in checkpoints and partly in the logs, and a backup. Also opens the three-node clusters of 0.2.0 that
+ * {@code fixtures/write-killed.py} killed, which says what each holds. Their tokens are good for nothing else.
  */
 class FixtureTest {
     private static final Instant NOW = Instant.parse("2027-01-06T11:00:00Z");
+    private static final long COST_MICROS = 12_345;
 
     @TempDir
     Path folder;
@@ -60,7 +61,7 @@ class FixtureTest {
             cluster.store("/v1/verdicts", List.of(verdict("v", "first-1", "retract")));
 
             // 200 and 100 clicks; one of them void; one more that a void had waited for; one reinstated from before.
-            assertThat(row(sealTheOpenDay(cluster), "clicks", "cost_micros")).isEqualTo("300 " + 300 * 12_345);
+            assertThat(row(sealTheOpenDay(cluster), "clicks", "cost_micros")).isEqualTo("300 " + 300 * COST_MICROS);
             Path files = folder.resolve("node-1/data/click-0/files");
             eventually().untilAsserted(() -> assertThat(files).isDirectoryNotContaining("glob:**.rows"));
         }
@@ -70,20 +71,90 @@ class FixtureTest {
     @MethodSource("releases")
     void aBackupOfAnyReleaseIsRestored(String release) throws IOException {
         unpack(release);
-        Path restored = folder.resolve("restored");
-        clickledger(
-                        "restore --nodes 1 --set memory.heap=512m --from",
-                        folder.resolve("backup"),
-                        "--dir",
-                        restored,
-                        "--port",
-                        Ports.free())
-                .succeeded();
 
-        try (ManualCluster cluster = new ManualCluster(LocalCluster.open(restored), NOW)) {
+        try (ManualCluster cluster = restore(NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
-            clickledger("gap --accept", NOW, "--dir", restored).succeeded();
             assertThat(row(sealTheOpenDay(cluster), "clicks")).isEqualTo("200");
+        }
+    }
+
+    @Test
+    void killedNodesWhoseTailsDifferKeepWhatWasConfirmedAndNothingElse() throws IOException {
+        LocalCluster local = unpack("0.2.0-tails");
+        // These two are a majority only if both logs are believed. Node 4 has the later term, and must replay each
+        // roll.
+        try (ManualCluster cluster = startWithout(2, local)) {
+            assertTheSealedDayIsUnchanged(cluster);
+            assertThat(rules(cluster)).containsExactly("2 mistaken retracted 20", "1 farm watching 40");
+            assertThat(whoami(cluster, "books")).isEqualTo(200);
+            assertThat(whoami(cluster, "edge")).isEqualTo(200);
+            assertThat(whoami(cluster, "leaked")).isEqualTo(401);
+            // From here on, the two nodes that had uncommitted tails are the majority.
+            local.node(4).kill();
+
+            Map<String, Integer> confirmed =
+                    Map.of("first", 300, "second", 600, "farmed", 40, "tail", 4000, "more", 4000, "after", 300);
+            confirmed.forEach((prefix, count) ->
+                    assertThat(duplicates(cluster, prefix, count)).as(prefix).isEqualTo(count));
+            assertThat(cluster.node(1).get("/v1/clicks?click_id=lost-1").status())
+                    .isEqualTo(404);
+            assertThat(duplicates(cluster, "lost", 60)).isZero();
+            assertThat(duplicates(cluster, "unsure", 60)).isZero();
+            assertTheWaitingVoidAndTheRuleStillHold(cluster);
+            cluster.store("/v1/verdicts", List.of(verdict("v", "first-1", "retract")));
+            assertThat(row(cluster.store("/v1/verdicts", List.of(verdict("v", "second-2", "void"))), "duplicate"))
+                    .isEqualTo("1");
+
+            // Second, less its void one; tail and more; honest; after; lost and unsure; one reinstated from before.
+            long clicks = 599 + 8000 + 20 + 300 + 120 + 1;
+            assertTheOpenDayBills(cluster, clicks);
+            assertThat(IntStream.rangeClosed(1, 3)
+                            .mapToLong(cluster.node(1)::clicksOf)
+                            .sum())
+                    .isEqualTo(299 + clicks);
+            assertTheRollsStayedWhereTheyWere(cluster, folder.resolve("export"));
+        }
+    }
+
+    @Test
+    void aBackupOfThreeNodesIsRestoredWithItsRulesAndTokens() throws IOException {
+        unpack("0.2.0-tails");
+
+        try (ManualCluster cluster = restore(Instant.parse("2027-01-06T10:45:00Z"))) {
+            assertTheSealedDayIsUnchanged(cluster);
+            assertThat(rules(cluster)).containsExactly("1 farm watching 40");
+            assertThat(whoami(cluster, "books")).isEqualTo(200);
+            assertThat(duplicates(cluster, "second", 600)).isEqualTo(600);
+            assertTheWaitingVoidAndTheRuleStillHold(cluster);
+            assertTheOpenDayBills(cluster, 600);
+        }
+    }
+
+    @Test
+    void aTailThatCrossesTheLimitsInBytesRollsWhereItDid() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(unpack("0.2.0-large"), NOW)) {
+            // Only this node had saved the rolls.
+            cluster.local().node(3).kill();
+            assertThat(duplicates(cluster, "tail", 100)).isEqualTo(100);
+            assertThat(duplicates(cluster, "x".repeat(120), 10_000)).isEqualTo(10_000);
+            // One entry of these is in one log alone, so the election has decided whether it counts.
+            cluster.store("/v1/clicks", clicks("unsure", 60, cluster.now()));
+
+            assertTheOpenDayBills(cluster, 10_000 - 750 + 100 + 60);
+            assertTheRollsStayedWhereTheyWere(cluster);
+        }
+    }
+
+    @Test
+    void aChangeOfVotersThatWasKilledHalfWayEnds() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(unpack("0.2.0-joint"), NOW)) {
+            clickledger("status --wait --dir", folder).succeeded();
+            // The rest needs the vote of node 3's new disk.
+            cluster.local().node(2).kill();
+
+            assertThat(duplicates(cluster, "first", 300)).isEqualTo(300);
+            assertThat(duplicates(cluster, "second", 200)).isEqualTo(200);
+            assertTheOpenDayBills(cluster, 500);
         }
     }
 
@@ -140,6 +211,105 @@ class FixtureTest {
         assertThat(Api.rows(api.list("/v1/tokens", "tokens", 10), "name")).contains("books");
     }
 
+    private ManualCluster restore(Instant completeThrough) throws IOException {
+        Path restored = folder.resolve("restored");
+        clickledger(
+                        "restore --nodes 1 --set memory.heap=512m --from",
+                        folder.resolve("backup"),
+                        "--dir",
+                        restored,
+                        "--port",
+                        Ports.free())
+                .succeeded();
+        LocalCluster local = LocalCluster.open(restored);
+        return killedOnFailure(local, () -> {
+            ManualCluster cluster = new ManualCluster(local, completeThrough);
+            clickledger("gap --accept", completeThrough, "--dir", restored).succeeded();
+            return cluster;
+        });
+    }
+
+    /** Starts that node only after the others have begun to serve. */
+    private static ManualCluster startWithout(int late, LocalCluster local) throws IOException {
+        return killedOnFailure(local, () -> {
+            List<LocalNode> first =
+                    local.nodes().stream().filter(node -> node.id() != late).toList();
+            for (LocalNode node : first) {
+                node.start(Launch.PLAIN);
+            }
+            eventually().until(() -> first.stream().allMatch(LocalCluster::isReady));
+            return new ManualCluster(local, NOW);
+        });
+    }
+
+    private interface Start {
+        ManualCluster run() throws IOException;
+    }
+
+    private static ManualCluster killedOnFailure(LocalCluster local, Start start) throws IOException {
+        try {
+            return start.run();
+        } catch (IOException | RuntimeException | AssertionError e) {
+            local.kill();
+            throw e;
+        }
+    }
+
+    private static List<Map<String, Object>> clicks(String prefix, int count, Instant time) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(i -> click(prefix + "-" + i, 1 + i % 3, 1 + i % 700, time, COST_MICROS))
+                .toList();
+    }
+
+    /** Sends clicks as the script did, and says how many were known. */
+    private static int duplicates(ManualCluster cluster, String prefix, int count) {
+        // Once every shard has a leader, no click is sent twice, which would make it a duplicate of itself.
+        cluster.publish();
+        return cluster.store("/v1/clicks", clicks(prefix, count, cluster.now()))
+                .required("duplicate")
+                .intValue();
+    }
+
+    private static List<String> rules(ManualCluster cluster) {
+        JsonNode answer = eventually()
+                .until(() -> cluster.node(1).get("/v1/rules"), it -> it.status() != 503)
+                .json();
+        return Api.rows(answer.required("rules"), "rule_id", "source", "state", "voided_clicks");
+    }
+
+    private int whoami(ManualCluster cluster, String token) throws IOException {
+        Api caller = cluster.node(1)
+                .as(Files.readString(folder.resolve(token + ".token")).strip());
+        return eventually().until(() -> caller.get("/v1/whoami").status(), status -> status != 503);
+    }
+
+    /** Sends a click for each, neither of which may be billed. */
+    private static void assertTheWaitingVoidAndTheRuleStillHold(ManualCluster cluster) {
+        Map<String, Object> farmed = new HashMap<>(click("farmed-again", 1, 1, cluster.now(), 1));
+        farmed.put("source", "farm");
+        cluster.store("/v1/clicks", List.of(click("not-yet", 1, 1, cluster.now(), 1), farmed));
+        cluster.publish();
+        eventually().untilAsserted(() -> assertThat(rules(cluster)).contains("1 farm watching 41"));
+    }
+
+    private static void assertTheOpenDayBills(ManualCluster cluster, long clicks) {
+        assertThat(row(sealTheOpenDay(cluster), "clicks", "cost_micros"))
+                .isEqualTo(clicks + " " + clicks * COST_MICROS);
+    }
+
+    /** A file's name holds its hash. The export must also verify, as the sequel of any earlier one. */
+    private void assertTheRollsStayedWhereTheyWere(ManualCluster cluster, Path... earlier) throws IOException {
+        Path export = folder.resolve("new-export");
+        clickledger("export --period 2027-01-06 --dir", folder, "--out", export).succeeded();
+        assertThat(Files.readString(export.resolve("SHA256SUMS")))
+                .contains(Files.readAllLines(folder.resolve("archive.txt")));
+        String hash = row(cluster.node(1).read("/v1/periods/2027-01-06"), "seal_hash");
+        clickledger(
+                        "verify --seal-hash " + hash,
+                        Stream.concat(Stream.of(earlier), Stream.of(export)).toArray())
+                .succeeded();
+    }
+
     private static JsonNode sealTheOpenDay(ManualCluster cluster) {
         cluster.setClock(NOW.plus(Duration.ofDays(1)));
         JsonNode period = cluster.awaitSeal("2027-01-06");
@@ -149,32 +319,14 @@ class FixtureTest {
 
     /** These files begin with a CRC-32C of the rest, and then their format. */
     private static byte[] raiseFormat(Path file) throws IOException {
-        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(Integer.BYTES, 99);
-        CRC32C crc = new CRC32C();
-        crc.update(content.array(), Integer.BYTES, content.capacity() - Integer.BYTES);
-        Files.write(file, content.putInt(0, (int) crc.getValue()).array());
-        return content.array();
+        return Fixture.writeChecked(
+                file,
+                ByteBuffer.wrap(Files.readAllBytes(file))
+                        .putInt(Integer.BYTES, 99)
+                        .array());
     }
 
-    private LocalCluster unpack(String release) throws IOException {
-        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("/fixtures/" + release + ".zip"))) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                if (entry.isDirectory()) {
-                    Files.createDirectories(folder.resolve(entry.getName()));
-                } else {
-                    Files.copy(zip, folder.resolve(entry.getName()));
-                }
-            }
-        }
-        int port = Ports.free();
-        Files.writeString(folder.resolve("node-1/config/node.properties"), """
-                node.id=1
-                data.dir=../data
-                http.listen=127.0.0.1:%d
-                peer.listen=127.0.0.1:%d
-                memory.heap=512m
-                """.formatted(
-                        LocalPorts.httpPort(port, 1), LocalPorts.peerPort(port, 1)));
-        return LocalCluster.open(folder);
+    private LocalCluster unpack(String name) throws IOException {
+        return Fixture.unpack(name, folder);
     }
 }
