@@ -14,8 +14,10 @@
     <module>cluster</module>
     <module>server</module>
     <module>client</module>
-    <module>loadgen</module>
     <module>cli</module>
+    <module>bench</module>
+    <module>release</module>
+    <module>simulation</module>
     <module>system-tests</module>
   </modules>
 

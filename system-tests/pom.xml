@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>clickledger-system-tests</artifactId>
-  <description>The seeded simulation, and real processes under faults.</description>
+  <description>The whole product: real processes, also under faults.</description>
 
   <properties>
     <!-- These run side by side within one JVM, which hands out their ports; see junit-platform.properties. -->
@@ -17,8 +17,16 @@
   <dependencies>
     <dependency>
       <groupId>clickledger</groupId>
-      <artifactId>clickledger-cli</artifactId>
+      <artifactId>clickledger-release</artifactId>
       <version>${project.version}</version>
+      <type>pom</type>
+    </dependency>
+    <dependency>
+      <groupId>clickledger</groupId>
+      <artifactId>clickledger-simulation</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

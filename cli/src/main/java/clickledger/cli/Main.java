@@ -13,10 +13,6 @@ import clickledger.cli.files.ImportCommand;
 import clickledger.cli.fraud.ClicksCommand;
 import clickledger.cli.fraud.RulesCommand;
 import clickledger.cli.fraud.VoidCommand;
-import clickledger.cli.load.BenchCommand;
-import clickledger.cli.load.DemoCommand;
-import clickledger.cli.load.LoadCommand;
-import clickledger.cli.load.PrimeCommand;
 import clickledger.cli.local.LocalCommand;
 import clickledger.cli.members.InitCommand;
 import clickledger.cli.members.NodesCommand;
@@ -27,6 +23,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.server.node.Node;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -39,7 +36,6 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
-            DemoCommand.class,
             LocalCommand.class,
             InitCommand.class,
             StatusCommand.class,
@@ -57,13 +53,13 @@ import picocli.CommandLine.ScopeType;
             BackupCommand.class,
             RestoreCommand.class,
             GapCommand.class,
-            LoadCommand.class,
-            BenchCommand.class,
-            PrimeCommand.class,
             NodeCommand.class,
             NodesCommand.class,
         })
 public final class Main {
+    /** A subcommand that a module above this one brings, as a {@link ServiceLoader} provider. */
+    public interface Subcommand {}
+
     private Main() {}
 
     static final class Version implements CommandLine.IVersionProvider {
@@ -78,8 +74,9 @@ public final class Main {
     }
 
     public static CommandLine commandLine() {
-        return new CommandLine(new Main())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        CommandLine root = new CommandLine(new Main());
+        ServiceLoader.load(Subcommand.class).forEach(root::addSubcommand);
+        return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((wrong, _) -> {
                     CommandLine command = wrong.getCommandLine();

@@ -26,7 +26,7 @@ public final class ApiException extends RuntimeException {
     static String explain(Response response) {
         String reason;
         try {
-            JsonNode problem = Json.MAPPER.readTree(response.body());
+            JsonNode problem = ClientJson.MAPPER.readTree(response.body());
             reason = problem.path(problem.has("detail") ? "detail" : "title").asString("");
         } catch (JacksonException notJson) {
             reason = "";

@@ -2,9 +2,9 @@ package clickledger.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.client.http.ApiRequest;
 import clickledger.client.http.Connector;
 import clickledger.client.http.Nodes;
-import clickledger.client.http.Request;
 import clickledger.client.http.Response;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -57,12 +57,12 @@ public final class ClickLedgerClient implements AutoCloseable {
 
     /** Queues a click for the next batch. Blocks while the buffer is full. */
     public CompletableFuture<Outcome> submit(Click click) {
-        return submit(clicks, Json.encode(click));
+        return submit(clicks, ClientJson.encode(click));
     }
 
     /** Queues a verdict for the next batch. Blocks while the buffer is full. */
     public CompletableFuture<Outcome> submit(Verdict verdict) {
-        return submit(verdicts, Json.encode(verdict));
+        return submit(verdicts, ClientJson.encode(verdict));
     }
 
     private CompletableFuture<Outcome> submit(Batcher batcher, byte[] json) {
@@ -156,15 +156,15 @@ public final class ClickLedgerClient implements AutoCloseable {
     }
 
     private CompletableFuture<Response> call(String method, String path, @Nullable Object body, boolean repeatable) {
-        byte[] bytes = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
-        return Call.start(nodes, new Request(method, path, "application/json", bytes, readTimeout, repeatable));
+        byte[] bytes = body == null ? new byte[0] : ClientJson.MAPPER.writeValueAsBytes(body);
+        return ApiCall.start(nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable));
     }
 
     private static JsonNode parse(Response response) {
         if (response.status() / 100 != 2) {
             throw ApiException.of(response);
         }
-        return Json.MAPPER.readTree(response.body());
+        return ClientJson.MAPPER.readTree(response.body());
     }
 
     private static <T> T join(CompletableFuture<T> future) {

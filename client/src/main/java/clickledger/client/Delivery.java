@@ -1,8 +1,8 @@
 package clickledger.client;
 
 import clickledger.client.Outcome.Status;
+import clickledger.client.http.ApiRequest;
 import clickledger.client.http.Nodes;
-import clickledger.client.http.Request;
 import clickledger.client.http.Response;
 import java.time.Duration;
 import java.util.Arrays;
@@ -44,7 +44,7 @@ final class Delivery {
     private void send() {
         requests++;
         byte[] body = batch.bodyOf(unconfirmed);
-        nodes.send(new Request("POST", batch.kind.path, "application/x-ndjson", body, ANSWER_TIMEOUT, true))
+        nodes.send(new ApiRequest("POST", batch.kind.path, "application/x-ndjson", body, ANSWER_TIMEOUT, true))
                 .whenComplete((response, failure) -> {
                     try {
                         if (response == null) {
@@ -80,10 +80,10 @@ final class Delivery {
 
     private static JsonNode resultsOf(Response response) {
         try {
-            return Json.MAPPER.readTree(response.body()).path("results");
+            return ClientJson.MAPPER.readTree(response.body()).path("results");
         } catch (JacksonException notJson) {
             // A proxy's error page, for one.
-            return Json.MAPPER.missingNode();
+            return ClientJson.MAPPER.missingNode();
         }
     }
 

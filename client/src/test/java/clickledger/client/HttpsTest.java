@@ -3,9 +3,9 @@ package clickledger.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.client.http.ApiRequest;
 import clickledger.client.http.Connector;
 import clickledger.client.http.Nodes;
-import clickledger.client.http.Request;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
@@ -91,7 +91,7 @@ class HttpsTest {
 
     @Test
     void aBurstOfRequestsBeginsOnlyTwoHandshakesAtATime() throws IOException {
-        Request request = new Request("GET", "/v1/status", "", new byte[0], Duration.ofMinutes(1), true);
+        ApiRequest request = new ApiRequest("GET", "/v1/status", "", new byte[0], Duration.ofMinutes(1), true);
         try (ServerSocket silent = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
                 Nodes nodes = new Nodes(
                         List.of(URI.create("https://127.0.0.1:" + silent.getLocalPort())),

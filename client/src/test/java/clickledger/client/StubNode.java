@@ -19,7 +19,8 @@ final class StubNode implements AutoCloseable {
     record Received(String target, String authorization, String body) {
         List<String> clickIds() {
             return body.lines()
-                    .map(line -> Json.MAPPER.readTree(line).get("click_id").asString())
+                    .map(line ->
+                            ClientJson.MAPPER.readTree(line).get("click_id").asString())
                     .toList();
         }
     }

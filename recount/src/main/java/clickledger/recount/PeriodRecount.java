@@ -2,7 +2,7 @@ package clickledger.recount;
 
 import static java.util.stream.Collectors.joining;
 
-import clickledger.recount.Segment.Kind;
+import clickledger.recount.SegmentFiles.Kind;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -57,12 +57,12 @@ public final class PeriodRecount implements AutoCloseable {
      * @param manifest in order, and with every row before that time
      * @throws BrokenArchiveException if a file that it needs is not as the manifest says
      */
-    public void advance(List<Segment> manifest, long toMs) {
+    public void advance(List<SegmentFiles> manifest, long toMs) {
         long fromMs = throughMs;
         throughMs = Math.clamp(toMs, fromMs, borders.cutMs());
         archive.update(manifest);
-        List<Segment> attempts = archive.overlapping(Kind.ATTEMPTS, fromMs, throughMs - 1);
-        List<Segment> verdicts = archive.overlapping(Kind.VERDICTS, fromMs - PeriodBorders.DAY_MS, throughMs - 1);
+        List<SegmentFiles> attempts = archive.overlapping(Kind.ATTEMPTS, fromMs, throughMs - 1);
+        List<SegmentFiles> verdicts = archive.overlapping(Kind.VERDICTS, fromMs - PeriodBorders.DAY_MS, throughMs - 1);
         if (throughMs == fromMs || (attempts.isEmpty() && verdicts.isEmpty())) {
             return;
         }
@@ -178,7 +178,7 @@ public final class PeriodRecount implements AutoCloseable {
         return file;
     }
 
-    private void defineChanges(Database database, List<Segment> attempts, List<Path> correctionFiles) {
+    private void defineChanges(Database database, List<SegmentFiles> attempts, List<Path> correctionFiles) {
         database.set("attempts", archive.table(Kind.ATTEMPTS, attempts));
         database.set("corrections", Database.parquet(correctionFiles));
         database.execute(Database.script("changes"));

@@ -1,6 +1,6 @@
 package clickledger.recount;
 
-import clickledger.recount.Segment.Kind;
+import clickledger.recount.SegmentFiles.Kind;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,7 +20,7 @@ final class ProvenArchive {
         private static final long PRIME = 2_147_483_647;
 
         /** What {@code positions.sql} must find. */
-        static Contents claimedBy(Segment segment) {
+        static Contents claimedBy(SegmentFiles segment) {
             long positionsHash = LongStream.range(segment.firstPosition(), segment.endPosition())
                     .map(position -> position % PRIME)
                     .map(residue -> residue * residue % PRIME * residue % PRIME)
@@ -40,33 +40,33 @@ final class ProvenArchive {
     private final Function<String, Path> locate;
     private final SortedMap<String, String> hashesRead = new TreeMap<>();
     private final Set<Long> provenWhole = new HashSet<>();
-    private List<Segment> segments = List.of();
+    private List<SegmentFiles> segments = List.of();
 
     ProvenArchive(Function<String, Path> locate) {
         this.locate = locate;
     }
 
     /** Takes a later state of the manifest. */
-    void update(List<Segment> manifest) {
+    void update(List<SegmentFiles> manifest) {
         segments = manifest;
     }
 
     /** The segments that have a file of this kind and may hold stamps of the range, both ends included. */
-    List<Segment> overlapping(Kind kind, long firstMs, long lastMs) {
+    List<SegmentFiles> overlapping(Kind kind, long firstMs, long lastMs) {
         return segments.stream()
                 .filter(segment -> segment.file(kind) != null && segment.overlaps(firstMs, lastMs))
                 .toList();
     }
 
     /** SQL for the rows of one kind in the given segments. */
-    String table(Kind kind, Collection<Segment> of) {
+    String table(Kind kind, Collection<SegmentFiles> of) {
         List<Path> paths = new ArrayList<>();
-        for (Segment segment : of) {
-            Segment.File file = segment.file(kind);
+        for (SegmentFiles segment : of) {
+            SegmentFiles.File file = segment.file(kind);
             if (file != null) {
                 Path path = locate.apply(file.name());
                 if (!hashesRead.containsKey(file.name())) {
-                    Sha256.check(path, file.sha256());
+                    Hashing.check(path, file.sha256());
                     hashesRead.put(file.name(), file.sha256());
                 }
                 paths.add(path);
@@ -80,11 +80,11 @@ final class ProvenArchive {
      * positions once. Older segments were proven so for their own period, and their hashes show them unchanged.
      */
     void proveWhole(Database database, long firstMs, long lastMs) {
-        List<Segment> own = segments.stream()
+        List<SegmentFiles> own = segments.stream()
                 .filter(segment -> segment.overlaps(firstMs, lastMs))
                 .toList();
-        Segment.requireConsecutive(own);
-        List<Segment> unproven = own.stream()
+        SegmentFiles.requireConsecutive(own);
+        List<SegmentFiles> unproven = own.stream()
                 .filter(segment -> !provenWhole.contains(segment.number()))
                 .toList();
         if (!unproven.isEmpty()) {
@@ -98,10 +98,10 @@ final class ProvenArchive {
         return hashesRead;
     }
 
-    private void provePositions(Database database, List<Segment> of) {
+    private void provePositions(Database database, List<SegmentFiles> of) {
         Map<Long, Contents> held = new HashMap<>();
         for (Kind kind : Kind.values()) {
-            List<Segment> having =
+            List<SegmentFiles> having =
                     of.stream().filter(segment -> segment.file(kind) != null).toList();
             if (!having.isEmpty()) {
                 database.set("rows", table(kind, having));
@@ -113,7 +113,7 @@ final class ProvenArchive {
                                 Contents::plus));
             }
         }
-        for (Segment segment : of) {
+        for (SegmentFiles segment : of) {
             if (!Contents.claimedBy(segment).equals(held.get(segment.number()))) {
                 throw segment.broken(
                         "belongs to a segment that doesn't hold exactly the positions " + segment.firstPosition()

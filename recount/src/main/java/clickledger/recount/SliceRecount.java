@@ -2,7 +2,7 @@ package clickledger.recount;
 
 import static clickledger.recount.PeriodBorders.DAY_MS;
 
-import clickledger.recount.Segment.Kind;
+import clickledger.recount.SegmentFiles.Kind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -36,10 +36,10 @@ final class SliceRecount {
 
     /** The counts leave out the invalid attempts, which need no history. */
     Counts run() {
-        List<Segment> recentVerdicts = archive.overlapping(Kind.VERDICTS, fromMs - DAY_MS, lastMs);
+        List<SegmentFiles> recentVerdicts = archive.overlapping(Kind.VERDICTS, fromMs - DAY_MS, lastMs);
         database.set("verdicts", archive.table(Kind.VERDICTS, recentVerdicts));
         database.execute(Database.script("histories"));
-        List<Segment> own = archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs);
+        List<SegmentFiles> own = archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs);
         new Suspects(database, archive, limits, endMs).find(fromMs, lastMs);
         database.execute(Database.script("judged"));
         load(Kind.VERDICTS, recentVerdicts);
@@ -56,7 +56,7 @@ final class SliceRecount {
     private void loadUntilSettled() {
         boolean judged = database.number("SELECT count(*) FROM judged") > 0;
         for (boolean loadedMore = true; loadedMore; ) {
-            List<Segment> needed = new ArrayList<>();
+            List<SegmentFiles> needed = new ArrayList<>();
             database.query(
                     Database.script("needed-attempts"),
                     row -> needed.addAll(
@@ -70,10 +70,10 @@ final class SliceRecount {
     }
 
     /** Gathers the suspects' rows from those of the files that were not read yet, and says whether it found any. */
-    private boolean load(Kind kind, List<Segment> segments) {
+    private boolean load(Kind kind, List<SegmentFiles> segments) {
         Set<Long> loaded = kind == Kind.ATTEMPTS ? attemptsLoaded : verdictsLoaded;
-        List<Segment> unread = new ArrayList<>();
-        for (Segment segment : segments) {
+        List<SegmentFiles> unread = new ArrayList<>();
+        for (SegmentFiles segment : segments) {
             if (loaded.add(segment.number())) {
                 unread.add(segment);
             }
@@ -96,7 +96,7 @@ final class SliceRecount {
                     CREATE OR REPLACE TABLE verdict_history AS FROM verdict_history ORDER BY id_hash;
                     """);
         }
-        for (HashRange range : HashRange.split(ranges)) {
+        for (HashSlice range : HashSlice.split(ranges)) {
             range.select(database);
             database.execute(Database.script("judge-attempts"));
             if (!verdictsLoaded.isEmpty()) {

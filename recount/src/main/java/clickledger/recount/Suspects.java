@@ -2,7 +2,7 @@ package clickledger.recount;
 
 import static clickledger.recount.PeriodBorders.HORIZON_MS;
 
-import clickledger.recount.Segment.Kind;
+import clickledger.recount.SegmentFiles.Kind;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -17,12 +17,12 @@ record Suspects(Database database, ProvenArchive archive, Limits limits, long pe
     private static final String BILLED = "is_billed(stamp_ms, event_time_ms)";
 
     void find(long fromMs, long lastMs) {
-        List<Segment> horizon = archive.overlapping(Kind.ATTEMPTS, fromMs - HORIZON_MS, lastMs);
-        List<Segment> earlier = endingBetween(horizon, Long.MIN_VALUE, fromMs);
+        List<SegmentFiles> horizon = archive.overlapping(Kind.ATTEMPTS, fromMs - HORIZON_MS, lastMs);
+        List<SegmentFiles> earlier = endingBetween(horizon, Long.MIN_VALUE, fromMs);
         // Before the period's end nearly every attempt is billed to it, so the times aren't worth reading.
-        List<Segment> day = endingBetween(horizon, fromMs, periodEndMs);
-        List<Segment> grace = endingBetween(horizon, Math.max(fromMs, periodEndMs), Long.MAX_VALUE);
-        HashRange.split(1).getFirst().select(database);
+        List<SegmentFiles> day = endingBetween(horizon, fromMs, periodEndMs);
+        List<SegmentFiles> grace = endingBetween(horizon, Math.max(fromMs, periodEndMs), Long.MAX_VALUE);
+        HashSlice.split(1).getFirst().select(database);
         if (day.isEmpty()
                 && database.number("SELECT count(*) FROM " + hashes(grace, BILLED)) * SEARCH_PAYS_RATIO
                         <= rows(earlier)) {
@@ -32,7 +32,7 @@ record Suspects(Database database, ProvenArchive archive, Limits limits, long pe
         long rows = rows(horizon) + database.number("SELECT count(*) FROM recent_verdicts");
         long ranges = limits.rangesOfHashes(rows);
         database.execute("CREATE TABLE repeats (id_hashes BIGINT[])");
-        for (HashRange range : HashRange.split(ranges)) {
+        for (HashSlice range : HashSlice.split(ranges)) {
             range.select(database);
             try (SeenHashes seen = new SeenHashes(rows / ranges);
                     Database.Column repeats = database.appendTo("repeats")) {
@@ -50,18 +50,18 @@ record Suspects(Database database, ProvenArchive archive, Limits limits, long pe
     }
 
     /** SQL for the hashes in the selected range, good until the next call. */
-    private String hashes(List<Segment> segments, String filter) {
+    private String hashes(List<SegmentFiles> segments, String filter) {
         database.set("attempts", archive.table(Kind.ATTEMPTS, segments));
         return "(FROM (SELECT hash_of(click_id) AS id_hash FROM ${attempts} WHERE " + filter + ") WHERE ${in_range})";
     }
 
-    private static List<Segment> endingBetween(List<Segment> segments, long fromMs, long toMs) {
+    private static List<SegmentFiles> endingBetween(List<SegmentFiles> segments, long fromMs, long toMs) {
         return segments.stream()
                 .filter(segment -> segment.lastStampMs() >= fromMs && segment.lastStampMs() < toMs)
                 .toList();
     }
 
-    private static long rows(List<Segment> segments) {
-        return segments.stream().mapToLong(Segment::rows).sum();
+    private static long rows(List<SegmentFiles> segments) {
+        return segments.stream().mapToLong(SegmentFiles::rows).sum();
     }
 }

@@ -80,17 +80,17 @@ class PeriodRecountTest {
                         1::BIGINT AS advertiser_id, ${now} AS event_time_ms, 5::BIGINT AS cost_micros FROM range(%d))
                     TO ${file}""".formatted(rows));
         }
-        Segment.File attempts = new Segment.File("attempts-0.parquet", Sha256.of(file));
+        SegmentFiles.File attempts = new SegmentFiles.File("attempts-0.parquet", Hashing.of(file));
         try (PeriodRecount recount =
                 new PeriodRecount(BORDERS, folder::resolve, new Limits(2, 128 << 20, 1L << 32), folder)) {
-            recount.advance(List.of(new Segment(0, 0, rows, START_MS, START_MS, attempts, null)), Long.MAX_VALUE);
+            recount.advance(List.of(new SegmentFiles(0, 0, rows, START_MS, START_MS, attempts, null)), Long.MAX_VALUE);
             assertThat(recount.counts().duplicates()).isEqualTo(rows - 1);
         }
     }
 
     @Test
     void namesAChangedFile() throws IOException {
-        List<Segment> manifest = threeClicks();
+        List<SegmentFiles> manifest = threeClicks();
         byte[] bytes = Files.readAllBytes(folder.resolve("attempts-1.parquet"));
         bytes[20] ^= 1;
         Files.write(folder.resolve("attempts-1.parquet"), bytes);
@@ -99,39 +99,41 @@ class PeriodRecountTest {
 
     @Test
     void namesAMissingFile() throws IOException {
-        List<Segment> manifest = threeClicks();
+        List<SegmentFiles> manifest = threeClicks();
         Files.delete(folder.resolve("attempts-2.parquet"));
         assertBroken(manifest, "attempts-2.parquet is missing");
     }
 
     @Test
     void noticesASegmentThatTheManifestLeavesOut() {
-        List<Segment> manifest = threeClicks();
+        List<SegmentFiles> manifest = threeClicks();
         manifest.remove(1);
         assertBroken(manifest, "attempts-2.parquet starts at position 2");
     }
 
     @Test
     void noticesAFileThatHoldsOtherPositions() {
-        List<Segment> manifest = threeClicks();
+        List<SegmentFiles> manifest = threeClicks();
         manifest.set(
-                1, new Segment(1, 1, 2, START_MS, START_MS, manifest.getFirst().attempts(), null));
+                1,
+                new SegmentFiles(
+                        1, 1, 2, START_MS, START_MS, manifest.getFirst().attempts(), null));
         assertBroken(
                 manifest, "attempts-0.parquet belongs to a segment that doesn't hold exactly the positions 1 to 1");
     }
 
-    private List<Segment> threeClicks() {
+    private List<SegmentFiles> threeClicks() {
         return TestArchive.write(
                 List.of(click("a", START_MS), click("b", START_MS), click("c", START_MS)), folder, () -> 1);
     }
 
-    private void assertBroken(List<Segment> manifest, String message) {
+    private void assertBroken(List<SegmentFiles> manifest, String message) {
         assertThatThrownBy(() -> recount(manifest))
                 .isInstanceOf(BrokenArchiveException.class)
                 .hasMessageStartingWith(message);
     }
 
-    private PeriodRecount recount(List<Segment> manifest) {
+    private PeriodRecount recount(List<SegmentFiles> manifest) {
         PeriodRecount recount = new PeriodRecount(BORDERS, folder::resolve, TestArchive.LIMITS, folder);
         recount.advance(manifest, Long.MAX_VALUE);
         return recount;

@@ -72,7 +72,7 @@ class RecountPropertyTest {
             log.addAll(story("c" + id, borders));
         }
         log.sort(Comparator.comparingLong(Row::stampMs));
-        List<Segment> manifest = TestArchive.write(log, folder, () -> 1 + random.nextInt(many ? 1500 : 1));
+        List<SegmentFiles> manifest = TestArchive.write(log, folder, () -> 1 + random.nextInt(many ? 1500 : 1));
         Model model = new Model(log, NEW_YORK, borders.graceMs());
 
         Limits limits = new Limits(1, 256 << 20, 256 << 20, many ? 1_500_000 - seed % 3 * 500_000 : 50_000);
@@ -103,7 +103,7 @@ class RecountPropertyTest {
                         .formatted(borders.startMs(), borders.endMs(), borders.cutMs()));
         List<Sums> totals = new ArrayList<>();
         try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
-            for (Segment.Kind kind : Segment.Kind.values()) {
+            for (SegmentFiles.Kind kind : SegmentFiles.Kind.values()) {
                 database.execute(
                         "COPY " + kind.noRows() + " TO " + Database.literal(shard.resolve(kind.label() + ".parquet")));
             }

@@ -13,8 +13,8 @@ final class TestArchive {
 
     private TestArchive() {}
 
-    static List<Segment> write(List<Row> log, Path folder, IntSupplier segmentRows) {
-        List<Segment> segments = new ArrayList<>();
+    static List<SegmentFiles> write(List<Row> log, Path folder, IntSupplier segmentRows) {
+        List<SegmentFiles> segments = new ArrayList<>();
         try (Database database = new Database(LIMITS, folder.resolve("spill"))) {
             for (int first = 0, end; first < log.size(); first = end) {
                 end = Math.min(log.size(), first + segmentRows.getAsInt());
@@ -25,7 +25,7 @@ final class TestArchive {
                     (row instanceof Row.Attempt ? attempts : verdicts).add(values(position, row));
                 }
                 int number = segments.size();
-                segments.add(new Segment(
+                segments.add(new SegmentFiles(
                         number,
                         first,
                         end,
@@ -57,13 +57,13 @@ final class TestArchive {
         return "(%d::BIGINT, %d::BIGINT, '%s', %s)".formatted(position, row.stampMs(), row.clickId(), rest);
     }
 
-    private static Segment.File file(Database database, Path path, String columns, List<String> rows) {
+    private static SegmentFiles.File file(Database database, Path path, String columns, List<String> rows) {
         if (rows.isEmpty()) {
             return null;
         }
         database.set("path", Database.literal(path));
         database.execute("COPY (FROM (VALUES %s) t (position, stamp_ms, click_id, %s)) TO ${path} (FORMAT parquet)"
                 .formatted(rows.stream().collect(joining(", ")), columns));
-        return new Segment.File(path.getFileName().toString(), Sha256.of(path));
+        return new SegmentFiles.File(path.getFileName().toString(), Hashing.of(path));
     }
 }

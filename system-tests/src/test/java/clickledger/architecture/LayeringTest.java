@@ -9,10 +9,14 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 
 import clickledger.core.replica.ShardId;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.GivenClassesConjunction;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -54,8 +58,10 @@ class LayeringTest {
                 .definedBy("clickledger.server..")
                 .layer("client")
                 .definedBy("clickledger.client..")
-                .layer("loadgen")
-                .definedBy("clickledger.loadgen..")
+                .layer("load generator")
+                .definedBy("clickledger.bench.traffic..", "clickledger.bench.run..", "clickledger.bench.check..")
+                .layer("benchmark rig")
+                .definedBy("clickledger.bench.rig..")
                 .layer("cli")
                 .definedBy("clickledger.cli..")
                 .whereLayer("core")
@@ -70,7 +76,9 @@ class LayeringTest {
                 .mayOnlyAccessLayers("core", "storage", "recount", "cluster")
                 .whereLayer("client")
                 .mayNotAccessAnyLayer()
-                .whereLayer("loadgen")
+                .whereLayer("benchmark rig")
+                .mayNotBeAccessedByAnyLayer()
+                .whereLayer("load generator")
                 .mayOnlyAccessLayers("client")
                 .check(PRODUCT);
     }
@@ -100,11 +108,29 @@ class LayeringTest {
 
     @Test
     void thePackagesOfAModuleHaveNoCycles() {
-        slices().matching("clickledger.(*).(*)..")
+        slices().assignedFrom(new Features())
                 .should()
                 .beFreeOfCycles()
                 .ignoreDependency(resideInAPackage("..core.model"), nameStartingWith(ShardId.class.getName()))
                 .check(PRODUCT);
+    }
+
+    /** A module's packages. Deeper ones count with their parent, except the parts of clicks and admin. */
+    private static final class Features implements SliceAssignment {
+        private static final Pattern FEATURE = Pattern.compile("clickledger\\.\\w+(\\.clicks|\\.admin)?(\\.\\w+)?");
+
+        @Override
+        public SliceIdentifier getIdentifierOf(JavaClass type) {
+            Matcher feature = FEATURE.matcher(type.getPackageName());
+            return feature.lookingAt() && (feature.group(1) != null || feature.group(2) != null)
+                    ? SliceIdentifier.of(feature.group())
+                    : SliceIdentifier.ignore();
+        }
+
+        @Override
+        public String getDescription() {
+            return "features";
+        }
     }
 
     private static GivenClassesConjunction deterministicClasses() {

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReleaseTest {
     private static final String RELEASE = System.getProperty("release");
     private static final Path ARCHIVE =
-            Path.of("../cli/target/clickledger-" + RELEASE + ".tar.gz").toAbsolutePath();
+            Path.of("../release/target/clickledger-" + RELEASE + ".tar.gz").toAbsolutePath();
     private static final int EXIT_AFTER_SIGTERM = 143;
 
     @TempDir
@@ -54,7 +54,7 @@ class ReleaseTest {
     @Test
     void knowsItsReleaseAndSoDoesItsChangelog() throws Exception {
         assertThat(succeed("./clickledger --version")).isEqualTo("clickledger " + RELEASE + "\n");
-        assertThat(succeed("grep -m1 '^## ' CHANGELOG.md")).isEqualTo("## " + RELEASE + "\n");
+        assertThat(succeed("grep -m1 '^## [0-9]' CHANGELOG.md")).isEqualTo("## " + RELEASE + "\n");
     }
 
     @Test

@@ -14,8 +14,8 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.recount.Database;
+import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
-import clickledger.recount.Sha256;
 import clickledger.server.node.Node;
 import clickledger.server.node.Replicas;
 import clickledger.support.Command;
@@ -216,7 +216,7 @@ class SealAndAuditTest {
                         "CREATE TABLE t AS FROM '%s'; UPDATE t SET %s; COPY t TO '%s'; SELECT 1"
                                 .formatted(file, change, copy));
                 String name = "  " + export.relativize(file);
-                checksums = checksums.replace(Sha256.of(file) + name, Sha256.of(copy) + name);
+                checksums = checksums.replace(Hashing.of(file) + name, Hashing.of(copy) + name);
             } else {
                 Files.copy(file, copy);
             }

@@ -9,17 +9,17 @@ import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.periods.GetClusterTime;
-import clickledger.core.periods.GetPeriod;
-import clickledger.core.periods.ListPeriods;
-import clickledger.core.periods.PeriodStatus;
-import clickledger.core.periods.PeriodStatus.State;
-import clickledger.core.periods.Recounting;
-import clickledger.core.periods.Seal;
-import clickledger.core.periods.SealDocument;
-import clickledger.core.periods.SetClock;
 import clickledger.core.replica.ShardId;
-import clickledger.recount.Sha256;
+import clickledger.core.sealing.GetPeriod;
+import clickledger.core.sealing.ListPeriods;
+import clickledger.core.sealing.PeriodStatus;
+import clickledger.core.sealing.PeriodStatus.State;
+import clickledger.core.sealing.Recounting;
+import clickledger.core.sealing.Seal;
+import clickledger.core.sealing.SealDocument;
+import clickledger.core.time.GetClusterTime;
+import clickledger.core.time.SetClock;
+import clickledger.recount.Hashing;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -122,7 +122,7 @@ class SealingTest {
     void theBytesOfASealNeverChange() {
         advanceTo(CUT_MS);
         byte[] document = SealDocument.bytes(SPEC, status().seal());
-        assertThat(Sha256.of(document)).isEqualTo(status().seal().hash());
+        assertThat(Hashing.of(document)).isEqualTo(status().seal().hash());
         assertThat(new String(document, UTF_8)).isEqualTo("""
                 {"format":1,"cluster_id":"test","period":"2027-07-01","zone":"Z","start_ms":1814400000000,\
                 "end_ms":1814486400000,"cut_ms":1814490000000,"currency":"USD","currency_digits":2,"clicks":5,\

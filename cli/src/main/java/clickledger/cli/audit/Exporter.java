@@ -5,7 +5,7 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.client.http.Response;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
-import clickledger.recount.Sha256;
+import clickledger.recount.Hashing;
 import clickledger.recount.audit.ExportWriter;
 import clickledger.recount.audit.SealedPeriod;
 import clickledger.recount.audit.Table;
@@ -60,7 +60,7 @@ final class Exporter {
                 parts.add(() -> exportArchive(shard, writer));
             }
             runAll(parts);
-            return new Exported(period, Sha256.of(document.body()), writer.finish());
+            return new Exported(period, Hashing.of(document.body()), writer.finish());
         }
     }
 
@@ -106,7 +106,7 @@ final class Exporter {
     private byte[] download(ShardId shard, String name, String sha256) throws IOException {
         for (int copy = 0; copy < MAX_COPIES; copy++) {
             Response answer = client.request("GET", "/v1/archive/" + shard + "/" + name + "?copy=" + copy, null);
-            if (answer.status() == 200 && Sha256.of(answer.body()).equals(sha256)) {
+            if (answer.status() == 200 && Hashing.of(answer.body()).equals(sha256)) {
                 return answer.body();
             }
         }

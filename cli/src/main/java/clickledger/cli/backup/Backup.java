@@ -3,6 +3,8 @@ package clickledger.cli.backup;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.http.Response;
+import clickledger.cluster.backup.BackedUpFiles;
+import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.config.ConfigException;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.io.DamagedFileException;

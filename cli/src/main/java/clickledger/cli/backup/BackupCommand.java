@@ -3,6 +3,7 @@ package clickledger.cli.backup;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,6 +3,8 @@ package clickledger.cli.backup;
 import clickledger.cli.api.Output;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import java.io.IOException;

@@ -106,12 +106,12 @@ public final class CountsCommand implements Callable<Integer> {
         for (JsonNode row : all.get(list)) {
             output.line(
                     ROW,
-                    Words.text(row, subject.byAd ? "ad_id" : "start"),
-                    Words.text(row, "clicks"),
-                    Words.text(row, "voided"),
-                    Words.money(row, "cost_micros"),
-                    Words.text(row, "revision"));
+                    Wording.text(row, subject.byAd ? "ad_id" : "start"),
+                    Wording.text(row, "clicks"),
+                    Wording.text(row, "voided"),
+                    Wording.money(row, "cost_micros"),
+                    Wording.text(row, "revision"));
         }
-        output.line("complete for all that was received before %s", Words.text(all, "watermark"));
+        output.line("complete for all that was received before %s", Wording.text(all, "watermark"));
     }
 }

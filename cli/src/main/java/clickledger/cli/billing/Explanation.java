@@ -31,17 +31,17 @@ record Explanation(ClickLedgerClient client, int limit) {
         ObjectNode invoice = page(Query.of("/v1/periods/%s/invoices/%s", period, advertiser));
         return step(
                 "invoice",
-                Words.invoice(invoice),
+                Wording.invoice(invoice),
                 invoice,
                 "lines",
                 line -> depth == 1
-                        ? Step.leaf("line", Words.line(line), line)
+                        ? Step.leaf("line", Wording.line(line), line)
                         : line(
-                                Words.line(line),
+                                Wording.line(line),
                                 period,
                                 advertiser,
-                                Words.text(line, "ad_id"),
-                                Words.text(line, "service_period"),
+                                Wording.text(line, "ad_id"),
+                                Wording.text(line, "service_period"),
                                 depth - 1));
     }
 
@@ -49,8 +49,8 @@ record Explanation(ClickLedgerClient client, int limit) {
         ObjectNode line =
                 page(Query.of("/v1/periods/%s/invoices/%s/lines/%s/%s", period, advertiser, ad, servicePeriod));
         return step("line", text, line, "windows", window -> {
-            Instant start = Instant.parse(Words.text(window, "start"));
-            String billed = "window " + start + ": " + Words.figures(window);
+            Instant start = Instant.parse(Wording.text(window, "start"));
+            String billed = "window " + start + ": " + Wording.figures(window);
             return depth == 1
                     ? Step.leaf("window", billed, window)
                     : revisions(billed, windowQuery(advertiser, ad, start).with("period", period), depth - 1);
@@ -66,19 +66,21 @@ record Explanation(ClickLedgerClient client, int limit) {
         List<Step> parts = new ArrayList<>();
         if (explained.hasNonNull("evidence")) {
             parts.add(Step.leaf(
-                    "evidence", "the recount found: " + Words.text(explained, "evidence"), explained.get("evidence")));
+                    "evidence",
+                    "the recount found: " + Wording.text(explained, "evidence"),
+                    explained.get("evidence")));
         }
         explained
                 .remove("salts")
                 .forEach(salt -> parts.add(
-                        Step.leaf("salt", "salt " + Words.text(salt, "salt") + ": " + Words.figures(salt), salt)));
+                        Step.leaf("salt", "salt " + Wording.text(salt, "salt") + ": " + Wording.figures(salt), salt)));
         String warning = explained.get("complete").booleanValue() ? "" : " (its causes do not add up to it)";
         Step causes = step(
                 "entry",
-                Words.entry(explained.get("entry")) + warning,
+                Wording.entry(explained.get("entry")) + warning,
                 explained,
                 "causes",
-                cause -> Step.leaf("cause", Words.cause(cause), cause));
+                cause -> Step.leaf("cause", Wording.cause(cause), cause));
         parts.addAll(causes.parts());
         return new Step(causes.kind(), causes.text(), causes.data(), parts, causes.more());
     }
@@ -87,10 +89,10 @@ record Explanation(ClickLedgerClient client, int limit) {
         ObjectNode click = (ObjectNode) client.get(query.text());
         String text = "click %s, in window %s of ad %s of advertiser %s"
                 .formatted(
-                        Words.text(click, "click_id"),
-                        Words.text(click, "window_start"),
-                        Words.text(click, "ad_id"),
-                        Words.text(click, "advertiser_id"));
+                        Wording.text(click, "click_id"),
+                        Wording.text(click, "window_start"),
+                        Wording.text(click, "ad_id"),
+                        Wording.text(click, "advertiser_id"));
         return step("click", text, click, "changes", Explanation::change);
     }
 
@@ -100,11 +102,11 @@ record Explanation(ClickLedgerClient client, int limit) {
         String noEntry = change.get("published").booleanValue()
                 ? "no entry: another verdict cancelled it at once"
                 : "not published yet";
-        String noInvoice = "billed to " + Words.text(change, "billing_period") + ", which has no invoice for it yet";
+        String noInvoice = "billed to " + Wording.text(change, "billing_period") + ", which has no invoice for it yet";
         List<Step> parts = List.of(
-                Step.leaf("entry", entry.isNull() ? noEntry : Words.entry(entry), entry),
-                Step.leaf("invoice", invoice.isNull() ? noInvoice : Words.invoice(invoice), invoice));
-        return new Step("cause", Words.cause(change.get("cause")), change.get("cause"), parts, false);
+                Step.leaf("entry", entry.isNull() ? noEntry : Wording.entry(entry), entry),
+                Step.leaf("invoice", invoice.isNull() ? noInvoice : Wording.invoice(invoice), invoice));
+        return new Step("cause", Wording.cause(change.get("cause")), change.get("cause"), parts, false);
     }
 
     private Step revisions(String text, Query query, int depth) {
@@ -114,8 +116,8 @@ record Explanation(ClickLedgerClient client, int limit) {
                 page(query),
                 "entries",
                 entry -> depth == 1
-                        ? Step.leaf("entry", Words.entry(entry), entry)
-                        : entry(Words.text(entry, "entry_id")));
+                        ? Step.leaf("entry", Wording.entry(entry), entry)
+                        : entry(Wording.text(entry, "entry_id")));
     }
 
     private static Query windowQuery(String advertiser, String ad, Instant start) {

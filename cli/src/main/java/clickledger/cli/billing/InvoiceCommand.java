@@ -44,8 +44,8 @@ public final class InvoiceCommand {
                     .addAll(client.list(query.with("limit", 10_000).text(), "lines")
                             .toList());
             output.report(invoice, _ -> {
-                output.line("%s", Words.invoice(invoice));
-                invoice.get("lines").forEach(line -> output.line("  %s", Words.line(line)));
+                output.line("%s", Wording.invoice(invoice));
+                invoice.get("lines").forEach(line -> output.line("  %s", Wording.line(line)));
             });
         }
     }
@@ -75,7 +75,7 @@ public final class InvoiceCommand {
                     .toList();
             output.report(
                     Map.of("invoices", invoices),
-                    _ -> invoices.forEach(invoice -> output.line("%s", Words.invoice(invoice))));
+                    _ -> invoices.forEach(invoice -> output.line("%s", Wording.invoice(invoice))));
         }
     }
 

@@ -52,7 +52,7 @@ public final class ImportCommand implements Callable<Integer> {
         }
 
         @Override
-        public Click item(Row row, Path file) {
+        public Click item(InputRow row, Path file) {
             return new Click(
                     row.text("click_id"),
                     row.wholeNumber("advertiser_id"),

@@ -27,7 +27,7 @@ final class Upload<T> {
 
         List<String> optionalColumns();
 
-        T item(Row row, Path file);
+        T item(InputRow row, Path file);
 
         CompletableFuture<Outcome> submit(ClickLedgerClient client, T item);
     }
@@ -91,7 +91,7 @@ final class Upload<T> {
                 @Override
                 public void row(long line, Map<String, String> values) {
                     try {
-                        T item = kind.item(new Row(values, times, source.commaGroupsDigits()), file);
+                        T item = kind.item(new InputRow(values, times, source.commaGroupsDigits()), file);
                         add(new Sent(file, line, submit(client, item)));
                     } catch (BadRow | IllegalArgumentException bad) {
                         badRow(line, String.valueOf(bad.getMessage()));

@@ -39,7 +39,7 @@ public record VerdictFiles(
         }
 
         @Override
-        public Verdict item(Row row, Path file) {
+        public Verdict item(InputRow row, Path file) {
             String id = row.optionalText("verdict_id");
             String why = row.optionalText("reason");
             return new Verdict(

@@ -1,7 +1,7 @@
 package clickledger.cli.fraud;
 
 import clickledger.cli.api.Output;
-import clickledger.cli.billing.Words;
+import clickledger.cli.billing.Wording;
 import clickledger.client.ClickLedgerClient;
 import java.io.IOException;
 import java.util.List;
@@ -17,17 +17,18 @@ record RuleWatch(ClickLedgerClient client, Output output) {
 
     void follow(JsonNode started) throws IOException, InterruptedException {
         JsonNode rule = started;
-        for (String shown = ""; BUSY.contains(Words.text(rule, "state")); ) {
+        for (String shown = ""; BUSY.contains(Wording.text(rule, "state")); ) {
             if (!describe(rule).equals(shown)) {
                 shown = describe(rule);
                 output.progress("%s", shown);
             }
             Thread.sleep(POLL_MS);
-            rule = client.get("/v1/rules/" + Words.text(rule, "rule_id"));
+            rule = client.get("/v1/rules/" + Wording.text(rule, "rule_id"));
         }
         output.report(rule, settled -> output.line("%s", describe(settled)));
-        if (Words.text(rule, "state").equals("failed")) {
-            throw new IOException("rule " + Words.text(rule, "rule_id") + " failed: " + Words.text(rule, "problem"));
+        if (Wording.text(rule, "state").equals("failed")) {
+            throw new IOException(
+                    "rule " + Wording.text(rule, "rule_id") + " failed: " + Wording.text(rule, "problem"));
         }
     }
 
@@ -35,10 +36,10 @@ record RuleWatch(ClickLedgerClient client, Output output) {
         return String.format(
                 Locale.ROOT,
                 "rule %s is %s: %,d clicks voided, cost %s (%s)",
-                Words.text(rule, "rule_id"),
-                Words.text(rule, "state"),
+                Wording.text(rule, "rule_id"),
+                Wording.text(rule, "state"),
                 rule.get("voided_clicks").longValue(),
-                Words.money(rule, "voided_cost_micros"),
+                Wording.money(rule, "voided_cost_micros"),
                 Stream.of(
                                 "source",
                                 "advertiser_id",
@@ -50,7 +51,7 @@ record RuleWatch(ClickLedgerClient client, Output output) {
                                 "created_by",
                                 "problem")
                         .filter(rule::hasNonNull)
-                        .map(field -> field + " " + Words.text(rule, field))
+                        .map(field -> field + " " + Wording.text(rule, field))
                         .collect(Collectors.joining(", ")));
     }
 }

@@ -2,11 +2,11 @@ package clickledger.cli.fraud;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
-import clickledger.cli.billing.Words;
+import clickledger.cli.billing.Wording;
 import clickledger.cli.files.FileOptions;
 import clickledger.cli.files.VerdictFiles;
 import clickledger.client.ClickLedgerClient;
-import clickledger.core.rules.RuleRequests;
+import clickledger.core.fraud.RuleRequests;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -111,13 +111,13 @@ public final class VoidCommand implements Callable<Integer> {
     private void printPreview(JsonNode preview) {
         output.line(
                 "would void %,d clicks, cost %s",
-                preview.get("clicks").longValue(), Words.money(preview, "cost_micros"));
+                preview.get("clicks").longValue(), Wording.money(preview, "cost_micros"));
         for (JsonNode period : preview.get("periods")) {
             output.line(
                     "  %s: %,d clicks, cost %s%s",
-                    Words.text(period, "period"),
+                    Wording.text(period, "period"),
                     period.get("clicks").longValue(),
-                    Words.money(period, "cost_micros"),
+                    Wording.money(period, "cost_micros"),
                     period.get("sealed").booleanValue() ? "; sealed, so credited on a later invoice" : "");
         }
         long alreadyVoid = preview.get("already_void").longValue();

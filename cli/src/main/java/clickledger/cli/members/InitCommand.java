@@ -1,11 +1,11 @@
 package clickledger.cli.members;
 
-import clickledger.cli.backup.BackupFolder;
-import clickledger.cli.backup.Restore;
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.CreationOptions;
 import clickledger.cli.node.Founding;
 import clickledger.cli.node.NodeAddress;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import java.io.IOException;

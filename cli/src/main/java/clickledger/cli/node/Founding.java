@@ -6,7 +6,7 @@ import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
-import clickledger.server.auth.Secrets;
+import clickledger.server.admin.auth.Secrets;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.nio.file.Path;

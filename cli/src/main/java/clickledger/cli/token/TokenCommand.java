@@ -4,7 +4,7 @@ import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
 import clickledger.core.tokens.Role;
-import clickledger.server.auth.TokenRoutes;
+import clickledger.server.admin.auth.TokenRoutes;
 import clickledger.server.http.Values;
 import java.io.IOException;
 import java.util.HashMap;

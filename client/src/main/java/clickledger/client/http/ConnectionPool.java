@@ -36,7 +36,7 @@ final class ConnectionPool {
     private final Set<Connection> connections = new HashSet<>();
     private int opening;
 
-    private record Exchange(Request request, CompletableFuture<Response> answer) {}
+    private record Exchange(ApiRequest request, CompletableFuture<Response> answer) {}
 
     ConnectionPool(URI url, EventLoop loop, Connector connector, int min, int max) {
         this.url = url;
@@ -47,7 +47,7 @@ final class ConnectionPool {
     }
 
     /** Completes {@code answer} with the response or an {@link IOException}. Callable from any thread. */
-    void send(Request request, CompletableFuture<Response> answer) {
+    void send(ApiRequest request, CompletableFuture<Response> answer) {
         loop.execute(() -> {
             waiting.add(new Exchange(request, answer));
             dispatch();

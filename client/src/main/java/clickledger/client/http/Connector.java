@@ -78,7 +78,7 @@ public final class Connector {
         return ready;
     }
 
-    FullHttpRequest encode(URI url, Request request) {
+    FullHttpRequest encode(URI url, ApiRequest request) {
         FullHttpRequest message = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 HttpMethod.valueOf(request.method()),

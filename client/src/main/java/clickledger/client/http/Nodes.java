@@ -20,7 +20,7 @@ public final class Nodes implements AutoCloseable {
     private static final long WATCH_INTERVAL_MS = 50;
 
     private final EventLoopGroup loops;
-    private final List<Node> nodes;
+    private final List<NodeEndpoint> nodes;
     private final AtomicInteger turns =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
@@ -36,7 +36,7 @@ public final class Nodes implements AutoCloseable {
         int min = Math.ceilDiv(limits.minConnections, pools);
         int max = Math.ceilDiv(limits.maxConnections, pools);
         nodes = urls.stream()
-                .map(url -> new Node(
+                .map(url -> new NodeEndpoint(
                         each.stream()
                                 .map(loop -> new ConnectionPool(url, loop, connector, min, max))
                                 .toList(),
@@ -53,7 +53,7 @@ public final class Nodes implements AutoCloseable {
     }
 
     /** The future fails with an {@link java.io.IOException} if the node gives no answer. */
-    public CompletableFuture<Response> send(Request request) {
+    public CompletableFuture<Response> send(ApiRequest request) {
         int turn = 0;
         // After one round with no healthy node, the next is tried anyway.
         for (int skipped = 0; skipped <= nodes.size(); skipped++) {
@@ -70,8 +70,8 @@ public final class Nodes implements AutoCloseable {
     }
 
     private void watch() {
-        for (Node node : nodes) {
-            node.watch(() -> nodes.stream().anyMatch(Node::healthy));
+        for (NodeEndpoint node : nodes) {
+            node.watch(() -> nodes.stream().anyMatch(NodeEndpoint::healthy));
         }
     }
 

@@ -1,7 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.host.FileSource.Chunk;
-import clickledger.core.archive.ArchiveNames;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;

@@ -1,8 +1,8 @@
 package clickledger.cluster.members;
 
-import clickledger.core.concern.Concern;
-import clickledger.core.concern.ControlContext;
 import clickledger.core.io.Wire;
+import clickledger.core.replica.Concern;
+import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * their releases would plan differently.
  */
 public final class RosterKeeper implements Concern {
+    /** The name under which the control shard saves the nodes. */
+    public static final String NAME = "roster";
+
     private final ControlContext control;
     private final Mover mover;
     private Roster roster;

@@ -1,12 +1,12 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.salting.OpenBatch;
+import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.VoidChanges;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
-import clickledger.core.salting.OpenBatch;
-import clickledger.core.verdicts.Charge;
-import clickledger.core.verdicts.VoidChanges;
 import java.util.function.IntPredicate;
 
 /** Gives each change its window, kind and billing period at the shard's present stamp, and adds it to the batch. */

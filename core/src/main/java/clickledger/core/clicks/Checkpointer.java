@@ -1,17 +1,17 @@
 package clickledger.core.clicks;
 
-import clickledger.core.archive.Archive;
-import clickledger.core.archive.ArchiveState;
-import clickledger.core.ids.IdCheckpoint;
-import clickledger.core.ids.IdIndex;
+import clickledger.core.clicks.archive.Archive;
+import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.clicks.ids.IdCheckpoint;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.outbox.Outbox;
+import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
-import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.ReplicaContext;
-import clickledger.core.verdicts.VerdictStore;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

@@ -1,22 +1,23 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.ClickShardStatus.Counters;
-import clickledger.core.ids.FiledClick;
-import clickledger.core.ids.IdIndex;
-import clickledger.core.ids.KnownClick;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.Repeats;
+import clickledger.core.clicks.ids.FiledClick;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.Repeats;
+import clickledger.core.clicks.salting.HeavyHitters;
+import clickledger.core.clicks.salting.OpenBatch;
+import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.VerdictStore;
+import clickledger.core.clicks.verdicts.Verdicts;
+import clickledger.core.explain.ShardState;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
-import clickledger.core.salting.HeavyHitters;
-import clickledger.core.salting.OpenBatch;
-import clickledger.core.verdicts.Charge;
-import clickledger.core.verdicts.VerdictStore;
-import clickledger.core.verdicts.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Turns a click shard's log into statuses, numbered batches and rolled segments. All three are a function of the
  * entries alone, so every replica and every replay gives the same.
  */
-final class ClickMachine {
+final class ClickMachine implements ShardState {
     private static final long MAX_SEGMENT_AGE_MS = 600_000;
     private static final long MAX_OPEN_VERDICT_BYTES = 32 << 20;
 
@@ -98,7 +99,7 @@ final class ClickMachine {
     }
 
     /** Looks up the ids of an entry that would come next, with that clock. It changes nothing. */
-    Findings lookUp(
+    IdDecisions lookUp(
             AttemptRows attempts, List<Writes.VerdictGroup> groups, Map<String, FiledClick> filed, long clockMs) {
         long stampMs = Math.max(stampMs(), clockMs);
         IdIndex.Lookup lookup = ids.lookUp(attempts, stampMs);
@@ -117,7 +118,7 @@ final class ClickMachine {
             }
             first += named.length;
         }
-        return new Findings(position, ids.openSegment(), stampMs, lookup.repeats(), clicks);
+        return new IdDecisions(position, ids.openSegment(), stampMs, lookup.repeats(), clicks);
     }
 
     Writes.Outcome apply(Writes writes, Supplier<AttemptRows> attempts) {
@@ -130,7 +131,7 @@ final class ClickMachine {
         if (ids.openRows() == 0) {
             segmentOpenedMs = stampMs();
         }
-        Findings findings = writes.findings();
+        IdDecisions findings = writes.findings();
         lastWasFormat1 = findings == null;
         batch.setFormat1(lastWasFormat1);
         if (findings == null || !holdsNow(findings)) {
@@ -166,7 +167,8 @@ final class ClickMachine {
         return new State(stampMs(), batches, counters(), heavyHitters.state());
     }
 
-    long stampMs() {
+    @Override
+    public long stampMs() {
         return changes.stampMs();
     }
 
@@ -187,15 +189,17 @@ final class ClickMachine {
         return heavyHitters.hotAds();
     }
 
-    Predicate<Attempt> voidTest() {
+    @Override
+    public Predicate<Attempt> voidTest() {
         return verdicts.voidTest(stampMs());
     }
 
-    Verdicts.Story verdictStory(String clickId) {
+    @Override
+    public Verdicts.Story verdictStory(String clickId) {
         return verdicts.story(clickId, stampMs());
     }
 
-    private boolean holdsNow(Findings findings) {
+    private boolean holdsNow(IdDecisions findings) {
         return findings.position() == position
                 && findings.segment() == ids.openSegment()
                 && findings.stampMs() == stampMs();

@@ -1,19 +1,24 @@
 package clickledger.core.clicks;
 
-import clickledger.core.archive.ArchiveFormat;
-import clickledger.core.archive.SoundCopies;
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.IdIndex;
+import clickledger.core.clicks.archive.ArchiveFormat;
+import clickledger.core.clicks.archive.SoundCopies;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.outbox.HoldBatches;
+import clickledger.core.clicks.verdicts.VerdictStore;
+import clickledger.core.explain.ChangeReads;
+import clickledger.core.explain.Explainer;
+import clickledger.core.explain.ReadStory;
+import clickledger.core.explain.Searches;
+import clickledger.core.explain.Stories;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.outbox.HoldBatches;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
-import clickledger.core.verdicts.VerdictStore;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +77,7 @@ public final class ClickShard implements Replica {
 
     @Override
     public Object apply(long index, byte[] bytes) {
-        return state.apply(index, new LogEntry(bytes));
+        return state.apply(index, new ClickEntry(bytes));
     }
 
     @Override
@@ -92,7 +97,7 @@ public final class ClickShard implements Replica {
             case ChangeReads.ReadCauses read -> explainer.causes(read);
             case ChangeReads.ReadChanges read -> explainer.changes(read);
             case ReadClickStatus _ -> CompletableFuture.completedFuture(status());
-            case SaveCheckpoint _ -> context.propose(LogEntry.checkpoint().bytes());
+            case SaveCheckpoint _ -> context.propose(ClickEntry.checkpoint().bytes());
             case HoldBatches hold -> state.outbox.hold(hold);
             default -> Objects.requireNonNullElseGet(searches.handle(request), () -> state.archive.handle(request));
         };

@@ -1,14 +1,14 @@
 package clickledger.core.clicks;
 
-import clickledger.core.archive.Archive;
-import clickledger.core.archive.Listing;
-import clickledger.core.ids.IdIndex;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.outbox.Outbox;
+import clickledger.core.clicks.archive.Archive;
+import clickledger.core.clicks.archive.Listing;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.outbox.Outbox;
+import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.SaveCheckpoint;
-import clickledger.core.verdicts.VerdictStore;
 import java.util.concurrent.CompletableFuture;
 
 /** The parts that hold a click replica's state, which log entries move on. */
@@ -41,7 +41,7 @@ final class ClickState {
         checkpointer = new Checkpointer(context, ids, verdicts, outbox, archive);
     }
 
-    Object apply(long index, LogEntry entry) {
+    Object apply(long index, ClickEntry entry) {
         return switch (entry.kind()) {
             case WRITES -> {
                 Writes writes = entry.writes();
@@ -76,7 +76,7 @@ final class ClickState {
 
         @Override
         public CompletableFuture<?> propose(Listing listing) {
-            return context.propose(LogEntry.of(listing).bytes());
+            return context.propose(ClickEntry.of(listing).bytes());
         }
     }
 }

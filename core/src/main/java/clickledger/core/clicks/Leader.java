@@ -1,8 +1,8 @@
 package clickledger.core.clicks;
 
-import clickledger.core.archive.Archive;
+import clickledger.core.clicks.archive.Archive;
+import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.model.Verdict;
-import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -23,9 +23,9 @@ final class Leader {
     private final long maxOutboxBytes;
 
     /** Apart, so that slow lookups for verdicts never cost a click. */
-    private final Backlog attemptBacklog;
+    private final WriteBacklog attemptBacklog;
 
-    private final Backlog verdictBacklog;
+    private final WriteBacklog verdictBacklog;
     private @Nullable Proposer proposer;
     private long refusedItems;
 
@@ -42,8 +42,8 @@ final class Leader {
         this.outbox = outbox;
         this.archive = archive;
         this.maxOutboxBytes = maxOutboxBytes;
-        attemptBacklog = new Backlog(context.loop());
-        verdictBacklog = new Backlog(context.loop());
+        attemptBacklog = new WriteBacklog(context.loop());
+        verdictBacklog = new WriteBacklog(context.loop());
     }
 
     void lead(boolean leading) {
@@ -99,7 +99,7 @@ final class Leader {
         return answer;
     }
 
-    private boolean admit(Backlog backlog, int items, int bytes, CompletableFuture<Stored> answer) {
+    private boolean admit(WriteBacklog backlog, int items, int bytes, CompletableFuture<Stored> answer) {
         if (proposer == null) {
             answer.completeExceptionally(notLeader());
             return false;
@@ -120,7 +120,7 @@ final class Leader {
         return overload(attemptBacklog);
     }
 
-    private @Nullable String overload(Backlog backlog) {
+    private @Nullable String overload(WriteBacklog backlog) {
         if (backlog.isFull()) {
             return "has too many writes waiting";
         }

@@ -1,6 +1,6 @@
 package clickledger.core.clicks;
 
-import clickledger.core.ids.FiledClick;
+import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.replica.Done;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

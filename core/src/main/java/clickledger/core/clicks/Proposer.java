@@ -1,9 +1,9 @@
 package clickledger.core.clicks;
 
-import clickledger.core.ids.FiledClick;
+import clickledger.core.clicks.ids.FiledClick;
+import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.outbox.Outbox;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
@@ -162,7 +162,7 @@ final class Proposer {
         }));
     }
 
-    private LogEntry join(List<Pending> taken, long clockMs) {
+    private ClickEntry join(List<Pending> taken, long clockMs) {
         attempts.truncate(0);
         List<Writes.VerdictGroup> verdicts = new ArrayList<>();
         Map<String, FiledClick> filed = new HashMap<>();
@@ -181,10 +181,10 @@ final class Proposer {
                 }
             }
         }
-        Findings findings =
+        IdDecisions findings =
                 machine.lookUp(new AttemptRows(attempts.array(), 0, attempts.size()), verdicts, filed, stampMs);
         long[] delivered = tick || outbox.holdsMuchThatIsDelivered() ? outbox.acknowledged() : new long[0];
-        return LogEntry.of(new Writes(stampMs, tick, verdicts, delivered, findings), attempts);
+        return ClickEntry.of(new Writes(stampMs, tick, verdicts, delivered, findings), attempts);
     }
 
     private void answer(List<Pending> taken, Writes.Outcome outcome) {

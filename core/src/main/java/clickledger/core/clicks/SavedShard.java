@@ -1,10 +1,10 @@
 package clickledger.core.clicks;
 
-import clickledger.core.archive.ArchiveState;
+import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.outbox.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /** The state in a click shard's checkpoint. */

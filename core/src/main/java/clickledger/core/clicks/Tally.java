@@ -1,7 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.ClickShardStatus.Counters;
-import clickledger.core.salting.OpenBatch;
+import clickledger.core.clicks.salting.OpenBatch;
 
 /** The running form of a shard's {@link Counters}. Operators read them, and no rule does. */
 final class Tally {

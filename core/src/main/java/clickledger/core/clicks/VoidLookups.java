@@ -1,14 +1,14 @@
 package clickledger.core.clicks;
 
-import clickledger.core.ids.FiledClick;
-import clickledger.core.ids.IdHistory;
-import clickledger.core.ids.IdHistory.ClickKey;
-import clickledger.core.ids.IdIndex;
-import clickledger.core.ids.StoredAttempt;
+import clickledger.core.clicks.ids.FiledClick;
+import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.IdHistory.ClickKey;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Loop;
-import clickledger.core.verdicts.Charge;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
-import clickledger.core.verdicts.Charge;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ record Writes(
         boolean tick,
         List<VerdictGroup> verdicts,
         long[] delivered,
-        @Nullable Findings findings) {
+        @Nullable IdDecisions findings) {
 
     /**
      * One request's verdicts, with the old clicks that the leader looked up for them. That search can be long, so it

@@ -1,11 +1,11 @@
 package clickledger.core.clicks;
 
-import clickledger.core.ids.Repeats;
+import clickledger.core.clicks.ids.Repeats;
+import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
-import clickledger.core.verdicts.Charge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +33,7 @@ final class WritesCodec {
         for (long number : writes.delivered()) {
             out.writeUnsigned(number);
         }
-        Findings findings = Objects.requireNonNull(writes.findings());
+        IdDecisions findings = Objects.requireNonNull(writes.findings());
         out.writeUnsigned(findings.position());
         out.writeUnsigned(findings.segment());
         out.writeSigned(findings.stampMs());
@@ -52,7 +52,7 @@ final class WritesCodec {
         for (int i = 0; i < delivered.length; i++) {
             delivered[i] = in.readUnsigned();
         }
-        Findings findings = new Findings(
+        IdDecisions findings = new IdDecisions(
                 in.readUnsigned(),
                 in.readUnsigned(),
                 in.readSigned(),

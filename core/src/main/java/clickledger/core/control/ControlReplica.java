@@ -1,20 +1,20 @@
 package clickledger.core.control;
 
 import clickledger.core.backup.GapKeeper;
-import clickledger.core.concern.Concern;
-import clickledger.core.concern.ControlContext;
-import clickledger.core.concern.ControlContext.Entry;
+import clickledger.core.fraud.RuleTable;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Wire;
-import clickledger.core.periods.ClusterClock;
-import clickledger.core.periods.Periods;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Concern;
+import clickledger.core.replica.ControlContext;
+import clickledger.core.replica.ControlContext.Entry;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
-import clickledger.core.rules.RuleTable;
+import clickledger.core.sealing.Periods;
+import clickledger.core.time.ClusterClock;
 import clickledger.core.tokens.TokenTable;
 import java.util.List;
 import java.util.Map;

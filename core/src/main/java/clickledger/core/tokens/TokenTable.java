@@ -1,8 +1,8 @@
 package clickledger.core.tokens;
 
-import clickledger.core.concern.Concern;
-import clickledger.core.concern.ControlContext;
 import clickledger.core.io.Wire;
+import clickledger.core.replica.Concern;
+import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.tokens.TokenRequests.Changes;

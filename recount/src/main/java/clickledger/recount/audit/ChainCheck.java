@@ -1,7 +1,7 @@
 package clickledger.recount.audit;
 
 import clickledger.recount.Database;
-import clickledger.recount.Sha256;
+import clickledger.recount.Hashing;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -22,7 +22,7 @@ final class ChainCheck {
     private final Export export;
     private final int shard;
     private final Deque<Publish> publishes = new ArrayDeque<>();
-    private final MessageDigest digest = Sha256.digest();
+    private final MessageDigest digest = Hashing.digest();
     private final ByteBuffer bytes = ByteBuffer.allocate(LARGEST_RECORD_BYTES);
     private String head = "0".repeat(64);
     private long entriesHashed;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
-import clickledger.recount.Sha256;
+import clickledger.recount.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,7 +104,7 @@ final class Export {
                 .map(CHECKSUM::matcher)
                 .filter(Matcher::matches)
                 .forEach(line -> hashes.put(line.group(2), line.group(1)));
-        if (!Sha256.list(hashes).equals(text)) {
+        if (!Hashing.list(hashes).equals(text)) {
             throw new BrokenArchiveException(CHECKSUMS, "is not a sorted list of hashes and names");
         }
     }
@@ -113,7 +113,7 @@ final class Export {
         if (!Files.isRegularFile(path(name))) {
             throw new BrokenArchiveException(name, "is missing, though " + CHECKSUMS + " lists it");
         }
-        if (!Sha256.of(path(name)).equals(hash)) {
+        if (!Hashing.of(path(name)).equals(hash)) {
             throw new BrokenArchiveException(name, "doesn't have the hash that " + CHECKSUMS + " lists");
         }
     }

@@ -3,10 +3,10 @@ package clickledger.recount.audit;
 import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.Database;
+import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
-import clickledger.recount.Segment;
-import clickledger.recount.Sha256;
+import clickledger.recount.SegmentFiles;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -78,11 +78,11 @@ public final class ExportWriter implements AutoCloseable {
     public int finish() throws IOException {
         // SQL that names files by a pattern fails if none matches, so there is always one of each kind.
         try (Database database = new Database(CONVERSION, scratch.resolve("spill"))) {
-            for (Segment.Kind kind : Segment.Kind.values()) {
+            for (SegmentFiles.Kind kind : SegmentFiles.Kind.values()) {
                 save(database, kind.noRows(), "empty/" + kind.label() + ".parquet");
             }
         }
-        Files.writeString(folder.resolve(Export.CHECKSUMS), Sha256.list(hashes));
+        Files.writeString(folder.resolve(Export.CHECKSUMS), Hashing.list(hashes));
         return hashes.size() + 1;
     }
 
@@ -93,14 +93,14 @@ public final class ExportWriter implements AutoCloseable {
 
     private void add(String name, byte[] content) throws IOException {
         Files.write(create(name), content);
-        hashes.put(name, Sha256.of(content));
+        hashes.put(name, Hashing.of(content));
     }
 
     private void save(Database database, String rows, String name) throws IOException {
         Path file = create(name);
         database.set("file", Database.literal(file));
         database.execute("COPY " + rows + " TO ${file} (FORMAT parquet, COMPRESSION zstd)");
-        hashes.put(name, Sha256.of(file));
+        hashes.put(name, Hashing.of(file));
     }
 
     private Path create(String name) throws IOException {

@@ -2,8 +2,8 @@ package clickledger.recount.audit;
 
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
-import clickledger.recount.Segment;
-import clickledger.recount.Sha256;
+import clickledger.recount.Hashing;
+import clickledger.recount.SegmentFiles;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -17,11 +17,11 @@ final class ExportedArchive {
 
     private ExportedArchive() {}
 
-    static List<Segment> segments(Export export, int shard, Database database) {
+    static List<SegmentFiles> segments(Export export, int shard, Database database) {
         String folder = Export.clickFolder(shard);
         SortedMap<String, String> hashes = export.under(folder);
         SealedPeriod.ClickShard sealed = export.seal().clickShards().get(shard);
-        if (!Sha256.of(Sha256.list(hashes)).equals(sealed.filesSha256())) {
+        if (!Hashing.of(Hashing.list(hashes)).equals(sealed.filesSha256())) {
             throw new BrokenArchiveException(
                     folder, "doesn't hold the " + sealed.files() + " files that the seal names");
         }
@@ -33,7 +33,7 @@ final class ExportedArchive {
                 "rows",
                 Database.parquet(
                         names.stream().map(name -> export.path(folder + name)).toList()));
-        SortedMap<Long, Segment> segments = new TreeMap<>();
+        SortedMap<Long, SegmentFiles> segments = new TreeMap<>();
         database.query("""
                 SELECT file_index, min(position), max(position) + 1, min(stamp_ms), max(stamp_ms)
                 FROM ${rows} GROUP BY file_index
@@ -43,9 +43,9 @@ final class ExportedArchive {
             if (!parts.matches()) {
                 throw new BrokenArchiveException(folder + name, "is not named like a file of the archive");
             }
-            Segment.File file = new Segment.File(folder + name, Objects.requireNonNull(hashes.get(name)));
+            SegmentFiles.File file = new SegmentFiles.File(folder + name, Objects.requireNonNull(hashes.get(name)));
             boolean attempts = parts.group(1).equals("attempts");
-            Segment half = new Segment(
+            SegmentFiles half = new SegmentFiles(
                     Long.parseLong(parts.group(2)),
                     row.getLong(2),
                     row.getLong(3),
@@ -55,7 +55,7 @@ final class ExportedArchive {
                     attempts ? null : file);
             segments.merge(half.number(), half, ExportedArchive::join);
         });
-        Segment last = segments.lastEntry().getValue();
+        SegmentFiles last = segments.lastEntry().getValue();
         if (last.lastStampMs() >= export.seal().borders().firstStampMs()
                 && last.endPosition() != sealed.cutPosition()) {
             throw new BrokenArchiveException(
@@ -64,8 +64,8 @@ final class ExportedArchive {
         return List.copyOf(segments.values());
     }
 
-    private static Segment join(Segment one, Segment other) {
-        return new Segment(
+    private static SegmentFiles join(SegmentFiles one, SegmentFiles other) {
+        return new SegmentFiles(
                 one.number(),
                 Math.min(one.firstPosition(), other.firstPosition()),
                 Math.max(one.endPosition(), other.endPosition()),

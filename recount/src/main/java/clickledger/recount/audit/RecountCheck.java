@@ -8,7 +8,7 @@ import clickledger.recount.Database;
 import clickledger.recount.Limits;
 import clickledger.recount.PeriodRecount;
 import clickledger.recount.Scratch;
-import clickledger.recount.Segment;
+import clickledger.recount.SegmentFiles;
 import clickledger.recount.Totals;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ final class RecountCheck {
         this.scratch = scratch;
     }
 
-    void recount(int shard, List<Segment> segments) {
+    void recount(int shard, List<SegmentFiles> segments) {
         try (PeriodRecount recount = new PeriodRecount(seal.borders(), export::path, limits, scratch.resolve("work"))) {
             recount.advance(segments, seal.cutMs());
             total = recount.partitions().values().stream().reduce(total, Totals::plus);

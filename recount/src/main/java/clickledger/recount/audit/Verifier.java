@@ -4,7 +4,7 @@ import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
 import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
-import clickledger.recount.Segment;
+import clickledger.recount.SegmentFiles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -58,7 +58,7 @@ public final class Verifier {
         SealedPeriod seal = export.seal();
         RecountCheck recount = new RecountCheck(export, limits, scratch);
         for (int shard = 0; shard < seal.clickShards().size(); shard++) {
-            List<Segment> segments;
+            List<SegmentFiles> segments;
             try (Database database = open(scratch)) {
                 segments = ExportedArchive.segments(export, shard, database);
             }

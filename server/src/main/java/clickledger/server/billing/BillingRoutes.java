@@ -4,14 +4,12 @@ import clickledger.core.ledger.Page;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Futures;
 import clickledger.core.tokens.Role;
-import clickledger.server.api.InvoiceRoutes.Invoice;
-import clickledger.server.api.NodeServices;
-import clickledger.server.api.SealedInvoices;
-import clickledger.server.api.Seals;
 import clickledger.server.billing.InvoiceExport.Format;
+import clickledger.server.billing.InvoiceRoutes.Invoice;
 import clickledger.server.http.Call;
 import clickledger.server.http.Cursors;
 import clickledger.server.http.Download;
+import clickledger.server.http.NodeServices;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import clickledger.server.http.Values;
@@ -27,14 +25,14 @@ public final class BillingRoutes {
     private static final int PERIODS_AT_ONCE = 16;
 
     private final NodeServices node;
-    private final Seals seals;
+    private final SealCache seals;
 
     record AdvertiserInvoices(
             List<Invoice> invoices, @Nullable String nextCursor) {}
 
     record PeriodCursor(int newestPeriod) {}
 
-    public BillingRoutes(NodeServices node, Seals seals) {
+    public BillingRoutes(NodeServices node, SealCache seals) {
         this.node = node;
         this.seals = seals;
     }

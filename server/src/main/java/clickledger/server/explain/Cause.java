@@ -1,13 +1,13 @@
 package clickledger.server.explain;
 
-import clickledger.core.clicks.Change;
+import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.explain.Change;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
-import clickledger.core.verdicts.AnsweredVerdict;
-import clickledger.server.billing.Money;
 import clickledger.server.http.Caller;
+import clickledger.server.http.Money;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Arrays;

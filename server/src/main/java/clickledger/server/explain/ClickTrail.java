@@ -1,19 +1,19 @@
 package clickledger.server.explain;
 
-import clickledger.core.clicks.Change;
-import clickledger.core.clicks.ChangeReads;
+import clickledger.core.explain.Change;
+import clickledger.core.explain.ChangeReads;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
-import clickledger.server.api.InvoiceRoutes.Invoice;
-import clickledger.server.api.LedgerRoutes.Entry;
-import clickledger.server.api.NodeServices;
-import clickledger.server.api.SealedInvoices;
-import clickledger.server.api.Seals;
+import clickledger.server.billing.InvoiceRoutes.Invoice;
+import clickledger.server.billing.SealCache;
+import clickledger.server.billing.SealedInvoices;
+import clickledger.server.counts.LedgerRoutes.Entry;
 import clickledger.server.http.Caller;
 import clickledger.server.http.Id;
+import clickledger.server.http.NodeServices;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Goes from a click id to the entries that it changed, and the invoices that billed them. */
-record ClickTrail(NodeServices node, Seals seals, Caller caller) {
+record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
     record ExplainedClick(String clickId, Id advertiserId, Id adId, Instant windowStart, List<BilledChange> changes) {}
 
     /**

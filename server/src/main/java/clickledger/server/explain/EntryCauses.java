@@ -1,8 +1,8 @@
 package clickledger.server.explain;
 
-import clickledger.core.clicks.Change;
-import clickledger.core.clicks.ChangeReads;
-import clickledger.core.clicks.ChangeReads.Causes;
+import clickledger.core.explain.Change;
+import clickledger.core.explain.ChangeReads;
+import clickledger.core.explain.ChangeReads.Causes;
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.EntryReads;
@@ -10,10 +10,10 @@ import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Publish;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
-import clickledger.server.api.LedgerRoutes.Entry;
-import clickledger.server.api.NodeServices;
+import clickledger.server.counts.LedgerRoutes.Entry;
 import clickledger.server.http.Caller;
 import clickledger.server.http.Cursors;
+import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.math.BigInteger;

@@ -3,9 +3,7 @@ package clickledger.server.explain;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.tokens.Role;
-import clickledger.server.api.NodeServices;
-import clickledger.server.api.Seals;
-import clickledger.server.api.StoryRoutes;
+import clickledger.server.billing.SealCache;
 import clickledger.server.explain.ClickTrail.ExplainedClick;
 import clickledger.server.explain.EntryCauses.CauseCursor;
 import clickledger.server.explain.EntryCauses.ExplainedEntry;
@@ -13,6 +11,7 @@ import clickledger.server.http.Call;
 import clickledger.server.http.Csv;
 import clickledger.server.http.Cursors;
 import clickledger.server.http.Download;
+import clickledger.server.http.NodeServices;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import java.math.BigInteger;
@@ -27,7 +26,7 @@ public final class ExplainRoutes {
     private static final int CSV_PAGE_ROWS = 10_000;
 
     private final NodeServices node;
-    private final Seals seals;
+    private final SealCache seals;
 
     record LineWindows(List<BilledWindow> windows, @Nullable String nextCursor) {}
 
@@ -44,7 +43,7 @@ public final class ExplainRoutes {
 
     record WindowCursor(int minute) {}
 
-    public ExplainRoutes(NodeServices node, Seals seals) {
+    public ExplainRoutes(NodeServices node, SealCache seals) {
         this.node = node;
         this.seals = seals;
     }

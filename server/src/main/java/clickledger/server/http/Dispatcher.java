@@ -28,7 +28,7 @@ final class Dispatcher {
     /** An answer's size is unknown until it is made, so this bounds how many are being made. */
     private static final int READ_OVERHEAD_BYTES = 32 << 10;
 
-    private final Router router;
+    private final RouteTable router;
     private final Authenticator authenticator;
     private final HttpServer.Observer observer;
     private final Executor largeBodies;
@@ -36,7 +36,7 @@ final class Dispatcher {
     private final MemoryBudget answers;
 
     Dispatcher(HttpServer.Service service, HttpLimits limits, Executor largeBodies) {
-        router = new Router(service.routes());
+        router = new RouteTable(service.routes());
         authenticator = service.authenticator();
         observer = service.observer();
         this.largeBodies = largeBodies;
@@ -101,7 +101,7 @@ final class Dispatcher {
     private void route(Exchange exchange, NetworkLoop loop, int overheadBytes) {
         HttpRequest head = Objects.requireNonNull(exchange.asked).head();
         String path = pathOf(exchange.asked.uri());
-        Router.Match match = router.match(path);
+        RouteTable.Match match = router.match(path);
         if (match == null) {
             throw Problem.notFound("there is nothing at this path; /openapi.json lists the routes");
         }

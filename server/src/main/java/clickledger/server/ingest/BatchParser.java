@@ -18,7 +18,7 @@ import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * Reads a body's items into a {@link Batch}. One parser reads the whole body if it can. A parser can't go on after a
+ * Reads a body's items into a {@link ParsedBatch}. One parser reads the whole body if it can. A parser can't go on after a
  * syntax error, so then the body is read again, split into items that get a parser each.
  */
 final class BatchParser {
@@ -41,9 +41,9 @@ final class BatchParser {
     private final byte[] body;
     private final int start;
     private final int end;
-    private final Batch<?> batch;
+    private final ParsedBatch<?> batch;
 
-    private BatchParser(Bytes bytes, Batch<?> batch) {
+    private BatchParser(Bytes bytes, ParsedBatch<?> batch) {
         body = bytes.array();
         end = bytes.length();
         this.batch = batch;
@@ -52,7 +52,7 @@ final class BatchParser {
     }
 
     /** Throws a {@link Problem} if the body has too many items, or if they can't be told apart. */
-    static void parse(Bytes body, BodyFormat format, Batch<?> batch) {
+    static void parse(Bytes body, BodyFormat format, ParsedBatch<?> batch) {
         requireUtf8(body);
         BatchParser parser = new BatchParser(body, batch);
         switch (format) {

@@ -19,7 +19,7 @@ final class Intake<P extends Part> {
     private static final long RECENT_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final List<ShardQueue<P>> queues;
-    private final Coalescer<P> coalescer;
+    private final RequestCoalescer<P> coalescer;
     private final boolean countsPending;
     private final LongAdder refusedRequests = new LongAdder();
     private volatile long refusedNs = System.nanoTime() - RECENT_NS;
@@ -34,7 +34,7 @@ final class Intake<P extends Part> {
         queues = spec.shards(ShardId.Kind.CLICK).stream()
                 .map(shard -> new ShardQueue<>(shards, shard, join, maxItemsPerShard))
                 .toList();
-        coalescer = new Coalescer<>(queues);
+        coalescer = new RequestCoalescer<>(queues);
     }
 
     /**
@@ -59,7 +59,8 @@ final class Intake<P extends Part> {
     CompletableFuture<WriteAnswer> take(Call call, ItemReader<P> reader) {
         String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
         BodyFormat format = BodyFormat.of(contentType);
-        Batch<P> batch = new Batch<>(reader, queues.size(), call.body().length());
+        ParsedBatch<P> batch =
+                new ParsedBatch<>(reader, queues.size(), call.body().length());
         BatchParser.parse(BodyFormat.toUtf8(call.body(), contentType), format, batch);
 
         Results results = new Results(batch.parts().size(), batch.invalid());

@@ -1,8 +1,8 @@
 package clickledger.server.node;
 
 import clickledger.cluster.net.ReplicaHost;
-import clickledger.core.archive.Manifest;
-import clickledger.core.archive.ReadManifest;
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.replica.ShardId;
 import clickledger.server.recount.LocalArchives;
 import java.nio.file.Path;
@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 /** Shows the recount the archives of this node's click replicas, and nothing else of them. */
 record HostedArchives(ReplicaHost host) implements LocalArchives {
     @Override
-    public CompletableFuture<Manifest> manifest(ShardId shard, ReadManifest page) {
-        return host.handle(shard, page).thenApply(Manifest.class::cast);
+    public CompletableFuture<ArchiveManifest> manifest(ShardId shard, ReadManifest page) {
+        return host.handle(shard, page).thenApply(ArchiveManifest.class::cast);
     }
 
     @Override

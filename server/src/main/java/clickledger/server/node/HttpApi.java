@@ -1,33 +1,33 @@
 package clickledger.server.node;
 
-import clickledger.server.api.AuditRoutes;
-import clickledger.server.api.BackupRoutes;
-import clickledger.server.api.CountRoutes;
-import clickledger.server.api.FindingRoutes;
-import clickledger.server.api.InvoiceRoutes;
-import clickledger.server.api.LedgerRoutes;
-import clickledger.server.api.NodeRoutes;
-import clickledger.server.api.NodeServices;
-import clickledger.server.api.PeriodRoutes;
-import clickledger.server.api.RawClickRoutes;
-import clickledger.server.api.RuleRoutes;
-import clickledger.server.api.Seals;
-import clickledger.server.api.StoryRoutes;
-import clickledger.server.auth.TokenCache;
-import clickledger.server.auth.TokenRoutes;
+import clickledger.server.admin.BackupRoutes;
+import clickledger.server.admin.NodeRoutes;
+import clickledger.server.admin.auth.TokenCache;
+import clickledger.server.admin.auth.TokenRoutes;
+import clickledger.server.admin.health.ClusterRoutes;
+import clickledger.server.admin.health.Health;
+import clickledger.server.admin.metrics.HttpMetrics;
+import clickledger.server.admin.metrics.MetricsRoute;
+import clickledger.server.audit.AuditRoutes;
+import clickledger.server.audit.FindingRoutes;
 import clickledger.server.billing.BillingRoutes;
-import clickledger.server.billing.CountDownloads;
 import clickledger.server.billing.FeedRoute;
+import clickledger.server.billing.InvoiceRoutes;
+import clickledger.server.billing.PeriodRoutes;
+import clickledger.server.billing.SealCache;
+import clickledger.server.counts.CountDownloads;
+import clickledger.server.counts.CountRoutes;
+import clickledger.server.counts.LedgerRoutes;
 import clickledger.server.explain.ExplainRoutes;
-import clickledger.server.health.ClusterRoutes;
-import clickledger.server.health.Health;
+import clickledger.server.explain.StoryRoutes;
+import clickledger.server.fraud.RawClickRoutes;
+import clickledger.server.fraud.RuleRoutes;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.HttpServer;
+import clickledger.server.http.NodeServices;
 import clickledger.server.http.OpenApi;
 import clickledger.server.http.Route;
 import clickledger.server.ingest.Gateway;
-import clickledger.server.metrics.HttpMetrics;
-import clickledger.server.metrics.MetricsRoute;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -83,7 +83,7 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private static List<Route> routeTable(NodeServices node, TokenCache tokens, List<Route> moreRoutes) {
-        Seals seals = new Seals(node);
+        SealCache seals = new SealCache(node);
         List<Route> routes = new ArrayList<>();
         routes.addAll(new Gateway(node.spec(), node.shards(), node.transport(), node.metrics()).routes());
         routes.addAll(new CountRoutes(node).routes());

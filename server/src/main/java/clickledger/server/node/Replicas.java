@@ -20,9 +20,6 @@ import java.util.concurrent.ForkJoinPool;
 
 /** Joins each kind of shard's logic with its storage. */
 public final class Replicas {
-    /** The name under which the control shard saves the cluster's nodes. */
-    public static final String ROSTER = "roster";
-
     private Replicas() {}
 
     public static Replica.Factory factory(NodeConfig config, ShardId shard) {
@@ -41,7 +38,7 @@ public final class Replicas {
                         context,
                         checkpoint,
                         Map.of(
-                                ROSTER,
+                                RosterKeeper.NAME,
                                 (control, saved) ->
                                         new RosterKeeper(control, saved, Roster.founding(config.definition()))));
         };

@@ -1,14 +1,14 @@
 package clickledger.server.recount;
 
-import clickledger.core.archive.Manifest;
-import clickledger.core.archive.ReadManifest;
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.replica.ShardId;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
 /** The archives of the click replicas on this node. Safe for any thread. */
 public interface LocalArchives {
-    CompletableFuture<Manifest> manifest(ShardId shard, ReadManifest page);
+    CompletableFuture<ArchiveManifest> manifest(ShardId shard, ReadManifest page);
 
     Path file(ShardId shard, String name);
 

@@ -6,20 +6,20 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.net.Transport;
-import clickledger.core.archive.Manifest;
-import clickledger.core.archive.ReadManifest;
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.model.BillingCalendar;
-import clickledger.core.periods.Recounting.Ads;
-import clickledger.core.periods.Recounting.Prepare;
-import clickledger.core.periods.Recounting.Progress;
-import clickledger.core.periods.Recounting.Recount;
-import clickledger.core.periods.Recounting.RecountAds;
-import clickledger.core.periods.Recounting.RecountWindows;
-import clickledger.core.periods.Recounting.Result;
-import clickledger.core.periods.Recounting.Windows;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Recounting.Ads;
+import clickledger.core.sealing.Recounting.Prepare;
+import clickledger.core.sealing.Recounting.Progress;
+import clickledger.core.sealing.Recounting.Recount;
+import clickledger.core.sealing.Recounting.RecountAds;
+import clickledger.core.sealing.Recounting.RecountWindows;
+import clickledger.core.sealing.Recounting.Result;
+import clickledger.core.sealing.Recounting.Windows;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
@@ -140,7 +140,7 @@ public final class RecountService implements AutoCloseable {
                 : wholeManifest(request.shard(), request.period()).thenApply(manifest -> startJob(request, manifest));
     }
 
-    private synchronized Job startJob(Recount request, Manifest manifest) {
+    private synchronized Job startJob(Recount request, ArchiveManifest manifest) {
         Job job = new Job(run(request.shard(), request.period(), recount -> {
             findings.keep(request.shard(), recount.advance(manifest));
             return recount.result();
@@ -162,7 +162,7 @@ public final class RecountService implements AutoCloseable {
                 .thenCompose(manifest -> run(shard, period, recount -> query.apply(recount.advance(manifest))));
     }
 
-    private CompletableFuture<Manifest> wholeManifest(ShardId shard, int period) {
+    private CompletableFuture<ArchiveManifest> wholeManifest(ShardId shard, int period) {
         return manifest(shard, period).thenApply(manifest -> {
             if (manifest.archivedThroughMs() < calendar.cutMs(period)) {
                 throw new Refusal(
@@ -178,7 +178,7 @@ public final class RecountService implements AutoCloseable {
         });
     }
 
-    private CompletableFuture<Manifest> manifest(ShardId shard, int period) {
+    private CompletableFuture<ArchiveManifest> manifest(ShardId shard, int period) {
         return new ReadManifest(Long.MIN_VALUE, calendar.cutMs(period))
                 .allPages(page -> archives.manifest(shard, page));
     }

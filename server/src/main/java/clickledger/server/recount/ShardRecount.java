@@ -1,24 +1,24 @@
 package clickledger.server.recount;
 
-import clickledger.core.archive.ArchiveFile;
-import clickledger.core.archive.ArchivedSegment;
-import clickledger.core.archive.Manifest;
+import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing.Ad;
 import clickledger.core.ledger.Sealing.AdSum;
 import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.model.BillingCalendar;
-import clickledger.core.periods.Recounting.Ads;
-import clickledger.core.periods.Recounting.Result;
-import clickledger.core.periods.Recounting.Windows;
-import clickledger.core.periods.Seal;
+import clickledger.core.sealing.Recounting.Ads;
+import clickledger.core.sealing.Recounting.Result;
+import clickledger.core.sealing.Recounting.Windows;
+import clickledger.core.sealing.Seal;
 import clickledger.recount.Counts;
+import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
 import clickledger.recount.PeriodBorders;
 import clickledger.recount.PeriodRecount;
-import clickledger.recount.Segment;
-import clickledger.recount.Sha256;
+import clickledger.recount.SegmentFiles;
 import clickledger.recount.Totals;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ final class ShardRecount implements AutoCloseable {
 
     private final int period;
     private final PeriodRecount recount;
-    private List<Segment> segments = List.of();
+    private List<SegmentFiles> segments = List.of();
 
     ShardRecount(BillingCalendar calendar, int period, Function<String, Path> locate, Limits limits, Path scratch) {
         this.period = period;
@@ -46,7 +46,7 @@ final class ShardRecount implements AutoCloseable {
     }
 
     /** Counts as far as this replica holds the archive without a gap. */
-    ShardRecount advance(Manifest manifest) {
+    ShardRecount advance(ArchiveManifest manifest) {
         long throughMs = manifest.segments().stream()
                 .filter(segment -> manifest.missing().contains(segment.number()))
                 .mapToLong(ArchivedSegment::firstStampMs)
@@ -54,7 +54,7 @@ final class ShardRecount implements AutoCloseable {
                 .orElse(manifest.archivedThroughMs());
         if (throughMs > recount.throughMs()) {
             segments = manifest.segments().stream().map(ShardRecount::segment).toList();
-            Segment.requireWhole(segments);
+            SegmentFiles.requireWhole(segments);
             recount.advance(segments, throughMs);
         }
         return this;
@@ -75,9 +75,9 @@ final class ShardRecount implements AutoCloseable {
                 new Seal.ArchiveCut(
                         segments.isEmpty() ? 0 : segments.getLast().endPosition(),
                         recount.filesRead().size(),
-                        Sha256.of(Sha256.list(recount.filesRead())),
-                        segmentsRead(Segment.Kind.ATTEMPTS),
-                        segmentsRead(Segment.Kind.VERDICTS)));
+                        Hashing.of(Hashing.list(recount.filesRead())),
+                        segmentsRead(SegmentFiles.Kind.ATTEMPTS),
+                        segmentsRead(SegmentFiles.Kind.VERDICTS)));
     }
 
     Ads ads(List<Integer> partitions) {
@@ -108,11 +108,11 @@ final class ShardRecount implements AutoCloseable {
     }
 
     /** A segment without a file of the kind doesn't end a range. */
-    private List<Seal.Segments> segmentsRead(Segment.Kind kind) {
+    private List<Seal.Segments> segmentsRead(SegmentFiles.Kind kind) {
         List<Seal.Segments> ranges = new ArrayList<>();
         boolean open = false;
-        for (Segment segment : segments) {
-            Segment.File file = segment.file(kind);
+        for (SegmentFiles segment : segments) {
+            SegmentFiles.File file = segment.file(kind);
             if (file != null) {
                 boolean read = recount.filesRead().containsKey(file.name());
                 if (read) {
@@ -125,8 +125,8 @@ final class ShardRecount implements AutoCloseable {
         return ranges;
     }
 
-    private static Segment segment(ArchivedSegment listed) {
-        return new Segment(
+    private static SegmentFiles segment(ArchivedSegment listed) {
+        return new SegmentFiles(
                 listed.number(),
                 listed.firstPosition(),
                 listed.endPosition(),
@@ -136,8 +136,8 @@ final class ShardRecount implements AutoCloseable {
                 file(listed.verdicts()));
     }
 
-    private static Segment.@Nullable File file(@Nullable ArchiveFile listed) {
-        return listed == null ? null : new Segment.File(listed.ref().name(), listed.sha256());
+    private static SegmentFiles.@Nullable File file(@Nullable ArchiveFile listed) {
+        return listed == null ? null : new SegmentFiles.File(listed.ref().name(), listed.sha256());
     }
 
     private static Amounts amounts(Totals totals) {

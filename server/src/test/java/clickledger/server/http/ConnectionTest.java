@@ -1,6 +1,6 @@
 package clickledger.server.http;
 
-import static clickledger.server.api.TestClient.click;
+import static clickledger.server.http.TestClient.click;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.core.clicks.StoreAttempts;
-import clickledger.server.api.FakeCluster;
-import clickledger.server.api.TestClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

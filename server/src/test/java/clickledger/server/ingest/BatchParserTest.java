@@ -1,7 +1,7 @@
 package clickledger.server.ingest;
 
-import static clickledger.server.api.FakeCluster.NOW_MS;
-import static clickledger.server.api.TestClient.click;
+import static clickledger.server.http.FakeCluster.NOW_MS;
+import static clickledger.server.http.TestClient.click;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import clickledger.core.model.Attempt;
-import clickledger.server.api.TestClient;
 import clickledger.server.http.Problem;
+import clickledger.server.http.TestClient;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;

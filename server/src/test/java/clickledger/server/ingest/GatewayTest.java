@@ -1,9 +1,9 @@
 package clickledger.server.ingest;
 
-import static clickledger.server.api.FakeCluster.NOW_MS;
-import static clickledger.server.api.TestClient.click;
-import static clickledger.server.api.TestClient.gzip;
-import static clickledger.server.api.TestClient.parse;
+import static clickledger.server.http.FakeCluster.NOW_MS;
+import static clickledger.server.http.TestClient.click;
+import static clickledger.server.http.TestClient.gzip;
+import static clickledger.server.http.TestClient.parse;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,9 +16,9 @@ import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
-import clickledger.server.api.FakeCluster;
-import clickledger.server.api.TestClient;
-import clickledger.server.api.TestClient.Answer;
+import clickledger.server.http.FakeCluster;
+import clickledger.server.http.TestClient;
+import clickledger.server.http.TestClient.Answer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

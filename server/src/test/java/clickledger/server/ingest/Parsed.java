@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.server.api.TestClient;
 import clickledger.server.http.Bytes;
+import clickledger.server.http.TestClient;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,14 +18,14 @@ record Parsed(Map<Integer, Attempt> attempts, Map<Integer, String> faults, int i
     }
 
     static Parsed of(byte[] body, BodyFormat format) {
-        Batch<ClickPart> batch = new Batch<>(new ClickReader(), 3, body.length);
+        ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader(), 3, body.length);
         // A body's array may be longer than it, and hold the rest of an earlier one.
         byte[] stale = ("]\n" + TestClient.click("stale")).getBytes(UTF_8);
         byte[] array = Arrays.copyOf(body, body.length + stale.length);
         System.arraycopy(stale, 0, array, body.length, stale.length);
         BatchParser.parse(new Bytes(array, body.length), format, batch);
         Parsed parsed = new Parsed(new TreeMap<>(), new TreeMap<>(), batch.items());
-        for (Batch.Routed<ClickPart> routed : batch.parts()) {
+        for (ParsedBatch.Routed<ClickPart> routed : batch.parts()) {
             AttemptRows rows =
                     new AttemptRows(ClickPart.join(List.of(routed.part())).rows());
             for (int item = 0; rows.next(); item++) {

@@ -74,7 +74,7 @@ class ParserFuzzTest {
                 """.getBytes(UTF_8);
         for (int seed = 0; seed < SEEDS; seed++) {
             Random random = new Random(seed);
-            Batch<VerdictPart> batch = new Batch<>(new VerdictReader("test"), 3, 0);
+            ParsedBatch<VerdictPart> batch = new ParsedBatch<>(new VerdictReader("test"), 3, 0);
             try {
                 BatchParser.parse(
                         Bytes.of(Mutator.damage(sound, random)),

@@ -2,16 +2,16 @@ package clickledger.server.recount;
 
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 
-import clickledger.core.archive.ArchivedSegment;
-import clickledger.core.archive.Manifest;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.SegmentInfo;
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.Verdict;
-import clickledger.core.periods.Recounting.Result;
 import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Recounting.Result;
 import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
 import clickledger.storage.archive.ParquetArchive;
@@ -53,7 +53,7 @@ final class RecountBenchmark {
                 try (ShardRecount recount = new ShardRecount(
                         calendar, PERIOD, store.directory()::resolve, limits, scratch.resolve("work"))) {
                     for (long throughMs : steps) {
-                        measure(recount, new Manifest(segments, List.of(), throughMs, false), cutMs, rowsADay);
+                        measure(recount, new ArchiveManifest(segments, List.of(), throughMs, false), cutMs, rowsADay);
                     }
                     Result result = recount.result();
                     System.out.printf(
@@ -64,7 +64,7 @@ final class RecountBenchmark {
         }
     }
 
-    private static void measure(ShardRecount recount, Manifest manifest, long cutMs, long rowsADay) {
+    private static void measure(ShardRecount recount, ArchiveManifest manifest, long cutMs, long rowsADay) {
         long startCpuNs = cpuNs();
         long startNs = System.nanoTime();
         recount.advance(manifest);

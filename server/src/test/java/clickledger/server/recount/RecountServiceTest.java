@@ -4,11 +4,11 @@ import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.archive.ArchivedSegment;
-import clickledger.core.archive.Manifest;
-import clickledger.core.archive.ReadManifest;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.SegmentInfo;
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing.Ad;
 import clickledger.core.ledger.Sealing.PartitionSum;
@@ -18,9 +18,9 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.Partitions;
-import clickledger.core.periods.Recounting;
-import clickledger.core.periods.Seal;
 import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Recounting;
+import clickledger.core.sealing.Seal;
 import clickledger.recount.Limits;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
@@ -157,9 +157,9 @@ class RecountServiceTest {
 
     private final class Archives implements LocalArchives {
         @Override
-        public CompletableFuture<Manifest> manifest(ShardId shard, ReadManifest page) {
+        public CompletableFuture<ArchiveManifest> manifest(ShardId shard, ReadManifest page) {
             return CompletableFuture.completedFuture(
-                    new Manifest(List.copyOf(segments), List.copyOf(missing), archivedThroughMs, false));
+                    new ArchiveManifest(List.copyOf(segments), List.copyOf(missing), archivedThroughMs, false));
         }
 
         @Override

@@ -1,8 +1,8 @@
 package clickledger.storage.archive;
 
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.ClickFilter;
-import clickledger.core.ids.KnownClick;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;

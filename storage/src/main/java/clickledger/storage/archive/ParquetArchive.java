@@ -1,10 +1,10 @@
 package clickledger.storage.archive;
 
-import clickledger.core.archive.ArchiveFormat;
-import clickledger.core.archive.ArchivedSegment;
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.SegmentInfo;
+import clickledger.core.clicks.archive.ArchiveFormat;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;

@@ -1,6 +1,6 @@
 package clickledger.storage.archive;
 
-import clickledger.core.archive.ArchiveFile;
+import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import java.util.List;
@@ -23,7 +23,7 @@ final class ParquetReader {
     private final PageIndex index;
 
     /** Each column's latest page, so that rising rows read a page once. */
-    private final @Nullable Page[] pages;
+    private final @Nullable DataPage[] pages;
 
     private @Nullable Dictionary dictionary;
     private int dictionaryGroup;
@@ -33,7 +33,7 @@ final class ParquetReader {
         this.schema = schema;
         this.cache = cache;
         file = new StoredFile(store, listed.ref());
-        pages = new Page[schema.size()];
+        pages = new DataPage[schema.size()];
         index = cache.pageIndex(listed, () -> new PageIndex(file, schema, listed.rows()));
     }
 
@@ -54,8 +54,8 @@ final class ParquetReader {
         return isNull(column, row) ? null : text(column, row);
     }
 
-    private Page page(int column, int row) {
-        Page page = pages[column];
+    private DataPage page(int column, int row) {
+        DataPage page = pages[column];
         if (page == null || !page.has(row)) {
             try {
                 page = readPage(column, Objects.checkIndex(row, listed.rows()));
@@ -68,7 +68,7 @@ final class ParquetReader {
         return page;
     }
 
-    private Page readPage(int number, int row) {
+    private DataPage readPage(int number, int row) {
         Column column = schema.get(number);
         int firstRow = row & -index.layout().pageRows(column);
         int rows = Math.min(index.layout().pageRows(column), listed.rows() - firstRow);
@@ -79,7 +79,8 @@ final class ParquetReader {
         file.check(
                 encoding == column.encoding() || encoding == Encoding.RLE_DICTIONARY, "a page has a strange encoding");
         Dictionary entries = encoding == Encoding.RLE_DICTIONARY ? dictionary(number, row) : null;
-        return file.parse(page.bytes(), _ -> new Page(column, page.bytes(), page.offset(), firstRow, rows, entries));
+        return file.parse(
+                page.bytes(), _ -> new DataPage(column, page.bytes(), page.offset(), firstRow, rows, entries));
     }
 
     /** No table has two columns with dictionaries. */

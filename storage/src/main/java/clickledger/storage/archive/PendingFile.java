@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
-import clickledger.core.archive.ArchiveFile;
-import clickledger.core.archive.ArchiveNames;
+import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Sha256;
 import clickledger.core.replica.ShardId;

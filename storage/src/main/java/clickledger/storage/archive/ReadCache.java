@@ -1,6 +1,6 @@
 package clickledger.storage.archive;
 
-import clickledger.core.archive.ArchiveFile;
+import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.io.FileRef;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;

@@ -1,14 +1,14 @@
 package clickledger.storage.archive;
 
-import clickledger.core.archive.ArchiveFile;
-import clickledger.core.archive.ArchivedSegment;
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.ArchivedRows.Row;
-import clickledger.core.ids.ClickFilter;
-import clickledger.core.ids.KnownClick;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.RowSearch.Found;
-import clickledger.core.ids.VerdictRow;
+import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.ArchivedRows.Row;
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.RowSearch.Found;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package clickledger.storage.archive;
 
-import clickledger.core.ids.VerdictRow;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.Locale;

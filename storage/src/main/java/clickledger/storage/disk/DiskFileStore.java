@@ -71,15 +71,15 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     @Override
     public Sink create(String name) {
-        return create(name, Draft.Cached::new);
+        return create(name, DraftFile.Cached::new);
     }
 
     @Override
     public Sink createUncached(String name) {
-        return create(name, Draft.Uncached::new);
+        return create(name, DraftFile.Uncached::new);
     }
 
-    private Sink create(String name, Draft.Opener opener) {
+    private Sink create(String name, DraftFile.Opener opener) {
         try {
             return new DiskSink(opener, path(name + "." + UUID.randomUUID() + DRAFT_SUFFIX), path(name), () -> {
                 justDeleted.invalidate(name);

@@ -10,14 +10,14 @@ import java.util.zip.CRC32C;
 
 /** Writes a file under a draft name, and gives it its own once it is on disk. */
 final class DiskSink extends FileStore.Sink {
-    private final Draft draft;
+    private final DraftFile draft;
     private final Path draftPath;
     private final Path target;
     private final Runnable onReplaced;
     private final CRC32C crc = new CRC32C();
     private long sizeBytes;
 
-    DiskSink(Draft.Opener opener, Path draftPath, Path target, Runnable onReplaced) throws IOException {
+    DiskSink(DraftFile.Opener opener, Path draftPath, Path target, Runnable onReplaced) throws IOException {
         this.draftPath = draftPath;
         this.target = target;
         this.onReplaced = onReplaced;

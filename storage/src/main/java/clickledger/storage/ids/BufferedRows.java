@@ -1,10 +1,10 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.ClickFilter;
-import clickledger.core.ids.Decision;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.SegmentInfo;
-import clickledger.core.ids.StoredAttempt;
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.Decision;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.io.ByteReader;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;

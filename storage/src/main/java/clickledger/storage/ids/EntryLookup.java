@@ -1,9 +1,9 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.FiledClick;
-import clickledger.core.ids.IdIndex;
-import clickledger.core.ids.KnownClick;
-import clickledger.core.ids.Repeats;
+import clickledger.core.clicks.ids.FiledClick;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;

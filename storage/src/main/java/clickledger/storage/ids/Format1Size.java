@@ -1,6 +1,6 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.KnownClick;
+import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
@@ -11,7 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The size of an open segment's rows in the form of release 0.1.0, which {@link RowCursor} reads. That release rolled a
+ * The size of an open segment's rows in the form of release 0.1.0, which {@link SegmentCursor} reads. That release rolled a
  * segment by this size, and a roll closes a batch, so a replay of its log must measure in the same way.
  */
 final class Format1Size {

@@ -1,7 +1,7 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.FiledClick;
-import clickledger.core.ids.KnownClick;
+import clickledger.core.clicks.ids.FiledClick;
+import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;

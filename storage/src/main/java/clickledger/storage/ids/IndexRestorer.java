@@ -1,8 +1,8 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.IdCheckpoint;
-import clickledger.core.ids.SegmentInfo;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.IdCheckpoint;
+import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;

@@ -1,6 +1,6 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.Decision;
+import clickledger.core.clicks.ids.Decision;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;

@@ -1,6 +1,6 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.FiledClick;
+import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.Decision;
+import clickledger.core.clicks.ids.Decision;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.SegmentInfo;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.CheckedFile;
 
 /** A segment's rows as release 0.1.0 stored them beside the archive. Only those that it had not archived are read. */
@@ -16,7 +16,7 @@ record RowsFile(SegmentInfo info, CheckedFile file) implements RawSegment {
         int rowsBytes = Formats.readInts(file, lastOffsetAt, 1)[0];
         long rowsStart = lastOffsetAt + Integer.BYTES;
         byte[] sources = file.read(rowsStart + rowsBytes, (int) (file.length() - rowsStart - rowsBytes));
-        new RowCursor(file.read(rowsStart, rowsBytes), 0, rowsBytes)
+        new SegmentCursor(file.read(rowsStart, rowsBytes), 0, rowsBytes)
                 .scan(info.firstPosition(), new SourceDictionary.Packed(sources, sources.length).unpack(), visitor);
     }
 }

@@ -2,12 +2,12 @@ package clickledger.storage.ids;
 
 import static java.util.Objects.requireNonNull;
 
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.Decision;
-import clickledger.core.ids.FiledClick;
-import clickledger.core.ids.KnownClick;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.SegmentInfo;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.Decision;
+import clickledger.core.clicks.ids.FiledClick;
+import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;

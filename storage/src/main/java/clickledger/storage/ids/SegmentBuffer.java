@@ -1,7 +1,7 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.Repeats;
-import clickledger.core.ids.SegmentInfo;
+import clickledger.core.clicks.ids.Repeats;
+import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickRules;

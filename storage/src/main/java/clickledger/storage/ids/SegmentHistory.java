@@ -1,10 +1,10 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.IdHistory;
-import clickledger.core.ids.RowSearch;
-import clickledger.core.ids.SegmentInfo;
-import clickledger.core.ids.StoredAttempt;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.RowSearch;
+import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import java.util.ArrayList;

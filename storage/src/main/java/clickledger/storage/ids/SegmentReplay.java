@@ -1,8 +1,8 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.IdIndex;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.Repeats;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;

@@ -2,13 +2,13 @@ package clickledger.storage.ids;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.ClickFilter;
-import clickledger.core.ids.Decision;
-import clickledger.core.ids.RowSearch;
-import clickledger.core.ids.SegmentInfo;
-import clickledger.core.ids.StoredAttempt;
-import clickledger.core.ids.VerdictRow;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.Decision;
+import clickledger.core.clicks.ids.RowSearch;
+import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.ClickRules;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,13 +1,13 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.FiledClick;
-import clickledger.core.ids.IdCheckpoint;
-import clickledger.core.ids.IdHistory;
-import clickledger.core.ids.IdIndex;
-import clickledger.core.ids.KnownClick;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.Repeats;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.FiledClick;
+import clickledger.core.clicks.ids.IdCheckpoint;
+import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptColumns;

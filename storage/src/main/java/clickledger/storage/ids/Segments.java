@@ -1,8 +1,8 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.IdIndex;
-import clickledger.core.ids.KnownClick;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClickRules;

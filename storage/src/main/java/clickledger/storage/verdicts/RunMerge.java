@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Four runs of equal rank that become one, in which each id's newest value wins. Groups are aligned on their
  * generation numbers, so every replica makes the same files, whenever it merges.
  */
-record RunMerge(List<Run> inputs) {
+record RunMerge(List<VerdictRun> inputs) {
     private static final int FAN_IN = 4;
 
     /** Bounds the directory that a merge holds in memory, and the time that it takes. */
@@ -21,7 +21,7 @@ record RunMerge(List<Run> inputs) {
     private static final long MAX_SPAN_MS = 8 * 86_400_000L;
 
     /** The newest group that can merge, of runs that are listed oldest first. */
-    static @Nullable RunMerge plan(List<Run> runs) {
+    static @Nullable RunMerge plan(List<VerdictRun> runs) {
         for (int from = runs.size() - FAN_IN; from >= 0; from--) {
             RunMerge merge = new RunMerge(List.copyOf(runs.subList(from, from + FAN_IN)));
             RunInfo.Span span = merge.span();
@@ -40,10 +40,10 @@ record RunMerge(List<Run> inputs) {
         return inputs.getFirst().info().span().through(inputs.getLast().info().span());
     }
 
-    Run write(FileStore files, Hasher64 hasher) {
+    VerdictRun write(FileStore files, Hasher64 hasher) {
         Iterable<Item> merged =
                 () -> new Merged(inputs.stream().map(run -> run.scan(hasher)).toList());
-        return new Run(files, RunWriter.write(files, span(), merged, items()));
+        return new VerdictRun(files, VerdictRunWriter.write(files, span(), merged, items()));
     }
 
     private long items() {

@@ -1,5 +1,6 @@
 package clickledger.storage.verdicts;
 
+import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
@@ -7,7 +8,6 @@ import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.ReplicaContext;
-import clickledger.core.verdicts.VerdictStore;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayDeque;
@@ -35,7 +35,7 @@ public final class RunVerdictStore implements VerdictStore {
     private final ArrayDeque<Generation> generations = new ArrayDeque<>();
 
     /** Oldest first. */
-    private final List<Run> runs = new ArrayList<>();
+    private final List<VerdictRun> runs = new ArrayList<>();
 
     private @Nullable RunMerge merging;
 
@@ -51,7 +51,7 @@ public final class RunVerdictStore implements VerdictStore {
         State state = stored == null ? new State(0, List.of()) : Wire.decode(stored, State.class);
         generations.add(new Generation(state.nextGeneration(), hasher));
         for (RunInfo info : state.runs()) {
-            runs.add(new Run(files, info));
+            runs.add(new VerdictRun(files, info));
             if (stampMs - info.span().newestMs() <= ClickRules.VOID_WAIT_MS) {
                 runs.getLast().addWaitingTo(waiting);
             }
@@ -66,11 +66,11 @@ public final class RunVerdictStore implements VerdictStore {
     @Override
     public Reader reader() {
         List<Generation> heldGenerations = List.copyOf(generations);
-        List<Run> heldRuns = List.copyOf(runs);
+        List<VerdictRun> heldRuns = List.copyOf(runs);
         return clickId -> get(clickId, heldGenerations, heldRuns);
     }
 
-    private byte @Nullable [] get(String clickId, SequencedCollection<Generation> generations, List<Run> runs) {
+    private byte @Nullable [] get(String clickId, SequencedCollection<Generation> generations, List<VerdictRun> runs) {
         byte[] packedId = ClickIds.pack(clickId);
         long hash = hasher.hashBytesToLong(packedId);
         for (Generation generation : generations.reversed()) {
@@ -140,7 +140,7 @@ public final class RunVerdictStore implements VerdictStore {
         if (merging == null) {
             runs.removeIf(run -> stampMs - run.info().span().newestMs() > RETENTION_MS);
         }
-        List<RunInfo> infos = runs.stream().map(Run::info).toList();
+        List<RunInfo> infos = runs.stream().map(VerdictRun::info).toList();
         merge();
         return CompletableFuture.completedFuture(new Flushed(
                 Wire.encode(new State(nextGeneration, infos)),
@@ -162,9 +162,9 @@ public final class RunVerdictStore implements VerdictStore {
         }
     }
 
-    private Run write(Generation frozen) {
+    private VerdictRun write(Generation frozen) {
         List<Item> items = frozen.sorted();
-        return new Run(files, RunWriter.write(files, frozen.span(), items, items.size()));
+        return new VerdictRun(files, VerdictRunWriter.write(files, frozen.span(), items, items.size()));
     }
 
     private void merge() {

@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
-import clickledger.core.archive.ArchivedSegment;
-import clickledger.core.ids.ArchivedRows;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.ShardId;

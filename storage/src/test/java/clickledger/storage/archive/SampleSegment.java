@@ -1,8 +1,8 @@
 package clickledger.storage.archive;
 
-import clickledger.core.ids.ArchivedRows.Row;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.SegmentInfo;
+import clickledger.core.clicks.ids.ArchivedRows.Row;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;

@@ -16,14 +16,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.AdvanceClock;
-import clickledger.core.clicks.ClickStory;
-import clickledger.core.clicks.ReadStory;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.explain.ClickStory;
+import clickledger.core.explain.ReadStory;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
-import clickledger.core.verdicts.AnsweredVerdict;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

@@ -2,8 +2,8 @@ package clickledger.storage.clicks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.Change;
-import clickledger.core.clicks.ChangeReads;
+import clickledger.core.explain.Change;
+import clickledger.core.explain.ChangeReads;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;

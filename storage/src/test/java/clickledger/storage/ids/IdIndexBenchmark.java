@@ -1,10 +1,10 @@
 package clickledger.storage.ids;
 
-import clickledger.core.archive.ArchivedSegment;
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.IdCheckpoint;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.Repeats;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.IdCheckpoint;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.archive.ParquetArchive;

@@ -2,7 +2,7 @@ package clickledger.storage.ids;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import clickledger.core.ids.IdCheckpoint;
+import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.ClickRules;
 import java.util.List;

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import clickledger.core.ids.IdCheckpoint;
+import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.ClickRules;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package clickledger.storage.ids;
 
-import clickledger.core.ids.ArchivedRows;
-import clickledger.core.ids.ClickFilter;
-import clickledger.core.ids.KnownClick;
-import clickledger.core.ids.RawSegment;
-import clickledger.core.ids.RowSearch.Found;
-import clickledger.core.ids.VerdictRow;
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.RowSearch.Found;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;

@@ -1,16 +1,16 @@
 package clickledger.storage.ids;
 
-import static clickledger.core.ids.Decision.CLICK;
-import static clickledger.core.ids.Decision.DUPLICATE;
+import static clickledger.core.clicks.ids.Decision.CLICK;
+import static clickledger.core.clicks.ids.Decision.DUPLICATE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import clickledger.core.ids.IdCheckpoint;
-import clickledger.core.ids.IdIndex;
-import clickledger.core.ids.KnownClick;
-import clickledger.core.ids.Repeats;
+import clickledger.core.clicks.ids.IdCheckpoint;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.Attempt;

@@ -38,7 +38,7 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
     /** Whom it asks while it follows. Without one, a call to the leader is never answered. */
     TestShard leader;
 
-    int loans;
+    int resultRequests;
     int fetches;
 
     TestShard(ClusterSpec spec, LedgerLimits limits) {
@@ -133,7 +133,7 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
                 ? new CompletableFuture<>()
                 : loop.background(() -> {
                     R answer = leader.call(request);
-                    loans++;
+                    resultRequests++;
                     return answer;
                 });
     }

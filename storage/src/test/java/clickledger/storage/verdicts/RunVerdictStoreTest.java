@@ -1,17 +1,17 @@
 package clickledger.storage.verdicts;
 
-import static clickledger.core.verdicts.VerdictStore.NOT_WAITING;
-import static clickledger.core.verdicts.VerdictStore.RETENTION_MS;
+import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
+import static clickledger.core.clicks.verdicts.VerdictStore.RETENTION_MS;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.ClickIds;
-import clickledger.core.verdicts.VerdictStore;
 import clickledger.testkit.ManualLoop;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -157,8 +157,8 @@ class RunVerdictStoreTest {
                 .map(id -> new Item(hasher.hashBytesToLong(id), id, NOT_WAITING, id))
                 .sorted(Item.ORDER)
                 .toList();
-        RunInfo info = RunWriter.write(files, new RunInfo.Span(0, 0, nowMs, nowMs), items, items.size());
-        Run run = new Run(files, info, 0);
+        RunInfo info = VerdictRunWriter.write(files, new RunInfo.Span(0, 0, nowMs, nowMs), items, items.size());
+        VerdictRun run = new VerdictRun(files, info, 0);
         assertThat(items)
                 .allSatisfy(item ->
                         assertThat(run.get(item.hash(), item.packedId())).isEqualTo(item.value()));
@@ -176,9 +176,9 @@ class RunVerdictStoreTest {
     @Test
     void aNewerFormatIsRefused() {
         try (CheckedFile.Writer out = new CheckedFile.Writer(files, "histories-0-0.run")) {
-            out.write(RunWriter.VERSION + 1);
+            out.write(VerdictRunWriter.VERSION + 1);
             RunInfo info = new RunInfo(out.finish(), new RunInfo.Span(0, 0, nowMs, nowMs), 0, 1, 1, 0);
-            assertThatThrownBy(() -> new Run(files, info))
+            assertThatThrownBy(() -> new VerdictRun(files, info))
                     .hasMessageContaining("has format 2, and this release reads 1");
         }
     }

@@ -39,7 +39,7 @@ public final class Publisher {
     public static Result publish(Draft draft, PendingSums sums, Map<Integer, Chain> chains, RunStore store) {
         Publisher publisher = new Publisher(draft, chains, store);
         draft.deltas().forEach(sums::add);
-        new Coalescer(publisher::add).run(new SortedDeltas(sums, draft.period()));
+        new DeltaCoalescer(publisher::add).run(new SortedDeltas(sums, draft.period()));
         sums.clear();
         draft.adjustments().stream()
                 .map(publisher::entryOf)

@@ -18,7 +18,7 @@ import java.util.List;
 
 /** Counts by minute, hour or day. */
 public final class CountsQuery {
-    private static final Cursors CURSORS = new Cursors("counts", 1);
+    private static final LedgerCursors CURSORS = new LedgerCursors("counts", 1);
     private static final long HOUR_MS = Row.HOUR_MINUTES * Row.MINUTE_MS;
 
     private CountsQuery() {}

@@ -22,8 +22,8 @@ import java.util.function.Predicate;
 
 /** An advertiser's entries, the feed of all entries, and the publish behind an entry. */
 public final class EntryQueries {
-    private static final Cursors ENTRY_CURSORS = new Cursors("entries", 3);
-    private static final Cursors FEED_CURSORS = new Cursors("feed entries", 6);
+    private static final LedgerCursors ENTRY_CURSORS = new LedgerCursors("entries", 3);
+    private static final LedgerCursors FEED_CURSORS = new LedgerCursors("feed entries", 6);
 
     private EntryQueries() {}
 

@@ -26,8 +26,8 @@ import java.util.List;
  */
 public record InvoiceQueries(Statement statement, int currencyDigits) {
     private static final int MICRO_DIGITS = 6;
-    private static final Cursors INVOICE_CURSORS = new Cursors("invoices", 1);
-    private static final Cursors LINE_CURSORS = new Cursors("lines", 3);
+    private static final LedgerCursors INVOICE_CURSORS = new LedgerCursors("invoices", 1);
+    private static final LedgerCursors LINE_CURSORS = new LedgerCursors("lines", 3);
 
     public InvoiceWithLines invoice(ReadInvoice request) {
         long advertiserId = request.advertiserId();

@@ -14,8 +14,8 @@ import java.util.List;
 
 /** Streams what an offline verifier needs of a closed period: its entries and the publishes of its chain. */
 public final class PeriodExport {
-    private static final Cursors ENTRY_CURSORS = new Cursors("exported entries", 3);
-    private static final Cursors CHAIN_CURSORS = new Cursors("publishes", 1);
+    private static final LedgerCursors ENTRY_CURSORS = new LedgerCursors("exported entries", 3);
+    private static final LedgerCursors CHAIN_CURSORS = new LedgerCursors("publishes", 1);
 
     private PeriodExport() {}
 

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 
 /** An invoice's prior-period lines, taken apart by reason. They are summed from the entries, which are few. */
 public final class PriorChanges {
-    private static final Cursors CURSORS = new Cursors("prior-period changes", 1);
+    private static final LedgerCursors CURSORS = new LedgerCursors("prior-period changes", 1);
 
     private PriorChanges() {}
 

@@ -10,7 +10,7 @@ import clickledger.core.ledger.store.Selection;
  * @param selection what the {@link Ranking} must be made of
  */
 public record TopAdsQuery(Selection selection, long watermarkMs, long skip, int limit) {
-    private static final Cursors CURSORS = new Cursors("ads", 3);
+    private static final LedgerCursors CURSORS = new LedgerCursors("ads", 3);
 
     /** Whether {@link #of} must search the publishes for an earlier watermark. */
     public static boolean readsFiles(View view, ReadTopAds request) {

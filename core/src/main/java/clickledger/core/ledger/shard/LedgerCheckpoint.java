@@ -16,7 +16,7 @@ record LedgerCheckpoint(
         int version,
         Positions.Saved positions,
         List<Chain> chains,
-        List<Shelf.Saved> runs,
+        List<RunSet.Saved> runs,
         List<Statements.Saved> statements) {
 
     static final int VERSION = 1;
@@ -32,7 +32,7 @@ record LedgerCheckpoint(
 
     List<FileRef> files() {
         return Stream.concat(
-                        runs.stream().map(Shelf.Saved::file),
+                        runs.stream().map(RunSet.Saved::file),
                         statements.stream().map(Statements.Saved::file).filter(Objects::nonNull))
                 .toList();
     }

@@ -12,8 +12,8 @@ package clickledger.core.ledger.shard;
  * @param checkpointCommands log entries since the last checkpoint, which ticks alone reach in some minutes
  * @param runEntries the most that a merge may give a run
  * @param runPublishes likewise
- * @param borrowedBytes of deltas, from which a follower takes a publish from its leader
- * @param borrowedEntries likewise for a merge
+ * @param fetchedBytes of deltas, from which a follower takes a publish from its leader
+ * @param fetchedEntries likewise for a merge
  */
 public record LedgerLimits(
         long pendingBytes,
@@ -24,8 +24,8 @@ public record LedgerLimits(
         int checkpointCommands,
         long runEntries,
         long runPublishes,
-        long borrowedBytes,
-        long borrowedEntries) {
+        long fetchedBytes,
+        long fetchedEntries) {
 
     public static final LedgerLimits DEFAULT =
             new LedgerLimits(64 << 20, 900_000, 512 << 10, 12 << 20, 16, 1000, 100_000_000, 100_000, 128 << 10, 50_000);

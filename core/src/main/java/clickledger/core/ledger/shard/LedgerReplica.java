@@ -24,18 +24,18 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of a ledger shard. Applying an entry only decides, in {@link Positions}; {@link Books} does the work that
- * follows. The leader's {@link Intake} fills the log, and two desks answer reads and the steps of sealing.
+ * One replica of a ledger shard. Applying an entry only decides, in {@link Positions}; {@link LedgerWriter} does the work that
+ * follows. The leader's {@link BatchIntake} fills the log, and two desks answer reads and the steps of sealing.
  */
 public final class LedgerReplica implements Replica {
     private final ReplicaContext context;
     private final LedgerLimits limits;
     private final Positions positions;
     private final PublishPace pace;
-    private final Books books;
-    private final ReadDesk reads;
-    private final SealDesk sealing;
-    private @Nullable Intake intake;
+    private final LedgerWriter writer;
+    private final ReadHandler reads;
+    private final SealHandler sealing;
+    private @Nullable BatchIntake intake;
 
     private Positions.Saved checkpointed;
     private int commandsSinceCheckpoint;
@@ -46,9 +46,9 @@ public final class LedgerReplica implements Replica {
         checkpointed = state.positions();
         positions = new Positions(context.spec(), checkpointed);
         pace = new PublishPace(context.spec(), limits, context.loop().elapsedMs());
-        books = new Books(context, store, limits, state);
-        reads = new ReadDesk(context, positions, books);
-        sealing = new SealDesk(context, positions, books);
+        writer = new LedgerWriter(context, store, limits, state);
+        reads = new ReadHandler(context, positions, writer);
+        sealing = new SealHandler(context, positions, writer);
     }
 
     public static Factory factory(Function<FileStore, RunStore> stores) {
@@ -75,14 +75,14 @@ public final class LedgerReplica implements Replica {
                     publish();
                     checkpointIfDue(index);
                 } else if (intake != null && positions.unsummedBytes() >= limits.unsummedBytes()) {
-                    books.sum(positions.takeUnsummed());
+                    writer.sum(positions.takeUnsummed());
                 }
             }
             case Correct correct -> {
                 if (positions.standsAt(correct.period(), correct.basedOn())
                         && !correct.adjustments().isEmpty()) {
                     publish();
-                    books.publish(positions.adjust(correct.period(), correct.round(), correct.adjustments()));
+                    writer.publish(positions.adjust(correct.period(), correct.round(), correct.adjustments()));
                     checkpointIfDue(index);
                 }
             }
@@ -95,7 +95,7 @@ public final class LedgerReplica implements Replica {
                 if (positions.standsAt(close.period(), close.adjustments())
                         && close.period() == positions.closedThrough() + 1) {
                     positions.closeNext();
-                    books.close(close.period());
+                    writer.close(close.period());
                 }
             }
         }
@@ -103,7 +103,7 @@ public final class LedgerReplica implements Replica {
     }
 
     private void publish() {
-        positions.publish().ifPresentOrElse(books::publish, () -> books.moveWatermark(positions.watermarkMs()));
+        positions.publish().ifPresentOrElse(writer::publish, () -> writer.moveWatermark(positions.watermarkMs()));
     }
 
     /** The choice depends on the log alone, so that all replicas write the same files. */
@@ -118,21 +118,21 @@ public final class LedgerReplica implements Replica {
     private void checkpoint(long index) {
         checkpointed = positions.save();
         commandsSinceCheckpoint = 0;
-        books.checkpoint(index, checkpointed);
+        writer.checkpoint(index, checkpointed);
     }
 
     @Override
     public boolean isCongested() {
-        return books.isCongested();
+        return writer.isCongested();
     }
 
     @Override
     public void leadershipChanged(boolean leading) {
         stopLeading();
-        books.lead(leading);
+        writer.lead(leading);
         if (leading) {
             reads.lead();
-            intake = new Intake(context, positions, pace, books);
+            intake = new BatchIntake(context, positions, pace, writer);
         }
     }
 
@@ -154,17 +154,17 @@ public final class LedgerReplica implements Replica {
                     leadersIntake();
                     yield sealing.close(close);
                 }
-                case Loans.LendPublish loan -> {
+                case LeaderResults.FetchPublish fetch -> {
                     leadersIntake();
-                    yield books.lend(loan);
+                    yield writer.serve(fetch);
                 }
-                case Loans.LendRun loan -> {
+                case LeaderResults.FetchRun fetch -> {
                     leadersIntake();
-                    yield books.lend(loan);
+                    yield writer.serve(fetch);
                 }
                 case SaveCheckpoint _ -> context.propose(Wire.encode(new LedgerCommand.Save()));
                 case ListSealedFiles(int period) ->
-                    CompletableFuture.completedFuture(new ListSealedFiles.Found(books.filesThrough(period)));
+                    CompletableFuture.completedFuture(new ListSealedFiles.Found(writer.filesThrough(period)));
                 default -> reads.handle(request);
             };
         } catch (Refusal refusal) {
@@ -172,7 +172,7 @@ public final class LedgerReplica implements Replica {
         }
     }
 
-    private Intake leadersIntake() {
+    private BatchIntake leadersIntake() {
         if (intake == null) {
             throw new Refusal(Refusal.Code.NOT_LEADER, "node " + context.node() + " does not lead " + context.shard());
         }

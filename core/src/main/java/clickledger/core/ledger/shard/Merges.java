@@ -1,8 +1,8 @@
 package clickledger.core.ledger.shard;
 
 import clickledger.core.ledger.read.View;
-import clickledger.core.ledger.shard.Loans.LendRun;
-import clickledger.core.ledger.shard.Loans.LentRun;
+import clickledger.core.ledger.shard.LeaderResults.FetchRun;
+import clickledger.core.ledger.shard.LeaderResults.FetchedRun;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.replica.Refusal;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Writes several runs as one file, or fetches that file from the leader, and lends those that it writes. */
+/** Writes several runs as one file, or fetches that file from the leader, and serves those that it writes. */
 final class Merges {
     private static final long BORROW_TIMEOUT_MS = 3000;
 
@@ -22,35 +22,35 @@ final class Merges {
     private final ReplicaContext context;
     private final RunStore store;
     private final LedgerLimits limits;
-    private final Borrower borrower;
-    private final Map<LendRun, CompletableFuture<Run>> unfinished = new HashMap<>();
+    private final ResultFetcher fetcher;
+    private final Map<FetchRun, CompletableFuture<Run>> unfinished = new HashMap<>();
 
-    Merges(ReplicaContext context, RunStore store, LedgerLimits limits, Borrower borrower) {
+    Merges(ReplicaContext context, RunStore store, LedgerLimits limits, ResultFetcher fetcher) {
         this.context = context;
         this.store = store;
         this.limits = limits;
-        this.borrower = borrower;
+        this.fetcher = fetcher;
     }
 
     CompletableFuture<Run> of(List<Run> runs) {
         long entries = runs.stream().mapToLong(run -> run.summary().entries()).sum();
-        if (runs.size() == 1 || entries < limits.borrowedEntries()) {
+        if (runs.size() == 1 || entries < limits.fetchedEntries()) {
             return write(runs);
         }
-        LendRun request = new LendRun(
+        FetchRun request = new FetchRun(
                 runs.getFirst().summary().firstPublish(),
                 runs.getLast().summary().lastPublish());
-        CompletableFuture<Run> merged = borrower.obtain(
+        CompletableFuture<Run> merged = fetcher.obtain(
                 request, BORROW_TIMEOUT_MS + entries / SLOW_ENTRIES_PER_MS, this::fetch, () -> write(runs));
         unfinished.put(request, merged);
         return merged.whenComplete((_, _) -> unfinished.remove(request));
     }
 
     /** A run that spans several publishes is always a file. */
-    CompletableFuture<LentRun> lend(LendRun request, View view) {
+    CompletableFuture<FetchedRun> serve(FetchRun request, View view) {
         CompletableFuture<Run> merged = unfinished.get(request);
         if (merged != null) {
-            return merged.thenApply(this::lent);
+            return merged.thenApply(this::fetched);
         }
         Run holder = request.lastPublish() <= view.lastPublish() ? view.runOf(request.lastPublish()) : null;
         if (holder == null || holder.summary().firstPublish() > request.firstPublish()) {
@@ -59,18 +59,19 @@ final class Merges {
         if (holder.summary().publishes() > request.lastPublish() - request.firstPublish() + 1) {
             throw new Refusal(Refusal.Code.NOT_FOUND, "that run has been merged further");
         }
-        return CompletableFuture.completedFuture(lent(holder));
+        return CompletableFuture.completedFuture(fetched(holder));
     }
 
-    private LentRun lent(Run run) {
-        return new LentRun(context.node(), run.file(), run.summary());
+    private FetchedRun fetched(Run run) {
+        return new FetchedRun(context.node(), run.file(), run.summary());
     }
 
     private CompletableFuture<Run> write(List<Run> runs) {
         return context.loop().background(() -> store.merge(runs));
     }
 
-    private CompletableFuture<Run> fetch(LentRun lent) {
-        return context.fetch(lent.node(), lent.file()).thenApply(_ -> store.openRun(lent.file(), lent.summary()));
+    private CompletableFuture<Run> fetch(FetchedRun fetched) {
+        return context.fetch(fetched.node(), fetched.file())
+                .thenApply(_ -> store.openRun(fetched.file(), fetched.summary()));
     }
 }

@@ -27,24 +27,24 @@ final class Rankings {
     private static final int MAX_KEPT = 64;
 
     private final Loop loop;
-    private final Shelf shelf;
+    private final RunSet runSet;
     private final RankingTurns turns;
 
     /** Least recently used first. The rankings complete on query threads. */
     private final SequencedMap<Selection, CompletableFuture<Ranking>> kept = new LinkedHashMap<>();
 
-    Rankings(Loop loop, Shelf shelf) {
+    Rankings(Loop loop, RunSet runSet) {
         this.loop = loop;
-        this.shelf = shelf;
+        this.runSet = runSet;
         turns = new RankingTurns(loop);
     }
 
     CompletableFuture<TopAds> read(ReadTopAds request) {
-        if (TopAdsQuery.readsFiles(shelf.view(), request)) {
-            return shelf.read(loop::query, view -> TopAdsQuery.of(view, request))
+        if (TopAdsQuery.readsFiles(runSet.view(), request)) {
+            return runSet.read(loop::query, view -> TopAdsQuery.of(view, request))
                     .thenComposeAsync(this::page, loop);
         }
-        return page(TopAdsQuery.of(shelf.view(), request));
+        return page(TopAdsQuery.of(runSet.view(), request));
     }
 
     private CompletableFuture<TopAds> page(TopAdsQuery query) {
@@ -79,7 +79,7 @@ final class Rankings {
                 .filter(other -> other.throughPublish() < selection.throughPublish())
                 .filter(other -> other.through(selection.throughPublish()).equals(selection))
                 .forEach(older -> kept.putFirst(older, kept.remove(older)));
-        return shelf.lend(view -> Ranking.of(view, selection, relatives, loop));
+        return runSet.withView(view -> Ranking.of(view, selection, relatives, loop));
     }
 
     private void evict() {

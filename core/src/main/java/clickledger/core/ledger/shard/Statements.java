@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Statements {
     private final ReplicaContext context;
     private final RunStore store;
-    private final Shelf shelf;
+    private final RunSet runSet;
     private final Steps steps;
     /** From the cluster's first period on. */
     private final List<Closed> periods = new ArrayList<>();
@@ -37,10 +37,10 @@ final class Statements {
 
     private record Closed(Chain chain, CompletableFuture<Written> written) {}
 
-    Statements(ReplicaContext context, RunStore store, Shelf shelf) {
+    Statements(ReplicaContext context, RunStore store, RunSet runSet) {
         this.context = context;
         this.store = store;
-        this.shelf = shelf;
+        this.runSet = runSet;
         steps = new Steps(context.loop());
     }
 
@@ -53,13 +53,13 @@ final class Statements {
         }
     }
 
-    /** Starts the next period's statement. The shelf must show all of its entries. */
+    /** Starts the next period's statement. The run set must show all of its entries. */
     void close(Chain chain) {
         CompletableFuture<Written> previous =
                 periods.isEmpty() ? null : periods.getLast().written();
         periods.add(new Closed(chain, steps.add(() -> {
             Written before = previous == null ? null : previous.resultNow();
-            return shelf.<Written>read(context.loop()::background, view -> write(view, chain, before));
+            return runSet.<Written>read(context.loop()::background, view -> write(view, chain, before));
         })));
     }
 

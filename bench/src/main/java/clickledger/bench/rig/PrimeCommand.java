@@ -1,0 +1,102 @@
+package clickledger.bench.rig;
+
+import clickledger.cli.Main;
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.DurationConverter;
+import clickledger.cli.api.Output;
+import clickledger.cli.local.Launch;
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
+import clickledger.cli.local.Polling;
+import clickledger.cli.node.NodeJvm;
+import clickledger.cli.node.WarmStart;
+import clickledger.cluster.config.Setting;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Rehearses a node's work in a scratch cluster, and keeps what one node's JVM learned as the {@link WarmStart}. */
+@Command(
+        name = "prime",
+        description = "Rehearse a node's work for a minute, so that this installation's nodes start warm from then on.")
+public final class PrimeCommand implements Main.Subcommand, Callable<Integer> {
+    private static final int NODES = 3;
+    private static final double SCALE = 0.2;
+    private static final int READS_PER_SECOND = 200;
+    private static final int CONNECTIONS = 150;
+    private static final int CHECKED_ADVERTISERS = 1000;
+    private static final Duration RAMP = Duration.ofSeconds(5);
+    private static final Duration RECORDING_LIMIT = Duration.ofMinutes(3);
+
+    /** Small segments, so that rolling and archiving them is rehearsed too. */
+    private static final Map<String, String> SETTINGS =
+            Map.of(Setting.SEGMENT_ROWS.name(), "100000", Setting.MEMORY_HEAP.name(), "768m");
+
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "How long to send clicks (20s).")
+    Duration duration = Duration.ofSeconds(20);
+
+    @Mixin
+    ScratchCluster.Place place = new ScratchCluster.Place();
+
+    @Mixin
+    Output output = new Output();
+
+    record Result(String file, long bytes) {}
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        WarmStart cache = WarmStart.ofThisInstallation()
+                .orElseThrow(() -> new IllegalStateException("only jars can be primed, and the class path has more"));
+        Path folder = cache.file().getParent();
+        if (!Files.isWritable(folder)) {
+            throw new AccessDeniedException(folder + "; run prime as the user who installed clickledger");
+        }
+        // A JVM cannot record while it runs from a cache.
+        cache.delete();
+        LocalCluster.Shape shape = new LocalCluster.Shape(NODES, null, SETTINGS, true);
+        try (ScratchCluster scratch = new ScratchCluster(place, false, shape, Launch.BRIEF)) {
+            LocalNode recorded = scratch.cluster().node(1);
+            Path recording = recorded.directory().resolve("recording");
+            output.progress("starting %d scratch nodes on this machine's loopback address", NODES);
+            recorded.start(Launch.PLAIN.with(WarmStart.recordingTo(recording)));
+            rehearse(scratch.start());
+            finishRecording(recorded, recording);
+            scratch.cluster().kill();
+            output.progress("making the cache");
+            cache.assemble(recording, NodeJvm.options(recorded.config()));
+            scratch.succeeded();
+        }
+        output.report(
+                new Result(cache.file().toString(), Files.size(cache.file())),
+                result -> output.line("nodes now start warm, from %s", result.file));
+        return 0;
+    }
+
+    private void rehearse(LocalCluster cluster) throws IOException {
+        LoadOptions load = new LoadOptions(SCALE, RAMP, READS_PER_SECOND);
+        load.duration = duration;
+        load.connections = CONNECTIONS;
+        load.checkedAdvertisers = CHECKED_ADVERTISERS;
+        ProgressPrinter progress = new ProgressPrinter(output, Duration.ofSeconds(5), () -> "");
+        ReportPrinter.requireExact(load.run(ClusterOptions.of(cluster.directory()), progress));
+    }
+
+    /** The JVM writes its recording as it exits, which takes longer than a node is otherwise given. */
+    private static void finishRecording(LocalNode node, Path recording) throws IOException {
+        node.process().ifPresent(ProcessHandle::destroy);
+        if (!Polling.until(RECORDING_LIMIT, () -> node.process().isEmpty()) || !Files.exists(recording)) {
+            throw new IOException("the JVM wrote no recording; see " + node.logFile());
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package clickledger.bench.rig;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** What the benchmark needs from the operating system and the JDK doesn't offer. */
+final class Processes {
+    private Processes() {}
+
+    static long cpuNs(ProcessHandle process) {
+        return process.info().totalCpuDuration().map(Duration::toNanos).orElse(0L);
+    }
+
+    /** Resident memory; 0 if the process is gone, or the system has no {@code /proc}. */
+    static long memoryBytes(ProcessHandle process) {
+        try {
+            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
+                    .filter(line -> line.startsWith("VmRSS:"))
+                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+                    .sum();
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+
+    static long maxOpenFiles() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+    }
+
+    static void signal(ProcessHandle process, String signal) {
+        run("sh", "-c", "kill -s " + signal + " " + process.pid());
+    }
+
+    static void pinThisProcess(String cores) {
+        run(
+                "taskset",
+                "-a",
+                "-c",
+                "-p",
+                cores,
+                Long.toString(ProcessHandle.current().pid()));
+    }
+
+    private static void run(String... command) {
+        try {
+            Process process =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+            if (process.onExit().join().exitValue() != 0) {
+                throw new IOException(String.join(" ", command) + " failed: " + said.strip());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package clickledger.bench.rig;
+
+import clickledger.cli.local.Launch;
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalPorts;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A local cluster that lives as long as one command, Ctrl-C included, unless it is to be kept. */
+final class ScratchCluster implements AutoCloseable {
+    private static final int FIRST_PORT = 7400;
+
+    private final LocalCluster cluster;
+    private final Launch launch;
+    private final boolean keep;
+    private boolean closed;
+    private boolean succeeded;
+
+    /** Where the cluster lives. */
+    static final class Place {
+        @Option(names = "--port", paramLabel = "PORT", description = "The first port (the first free from 7400).")
+        @Nullable
+        Integer port;
+
+        @Option(names = "--tmp", paramLabel = "DIR", description = "Where to create the cluster's folder ($TMPDIR).")
+        Path parent = Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
+    }
+
+    /** Where it lives, and for how long. */
+    static final class Options {
+        @Mixin
+        Place place = new Place();
+
+        @Option(names = "--keep", description = "Leave the cluster running, and print its address and a token.")
+        boolean keep;
+    }
+
+    ScratchCluster(Options options, LocalCluster.Shape shape, Launch launch) throws IOException {
+        this(options.place, options.keep, shape, launch);
+    }
+
+    ScratchCluster(Place place, boolean keep, LocalCluster.Shape shape, Launch launch) throws IOException {
+        int port = place.port == null ? LocalPorts.freePort(FIRST_PORT, shape.nodes()) : place.port;
+        Path directory = Files.createTempDirectory(Files.createDirectories(place.parent), "clickledger-");
+        this.cluster = LocalCluster.create(directory, port, shape);
+        this.launch = launch;
+        this.keep = keep;
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    }
+
+    LocalCluster cluster() {
+        return cluster;
+    }
+
+    /** Starts the nodes that are down, and waits until all serve. */
+    LocalCluster start() throws IOException {
+        cluster.start(launch);
+        cluster.awaitReady();
+        return cluster;
+    }
+
+    /** Synchronized with {@link #close}, so that no node is started after the others were killed. */
+    synchronized void restart(int id) {
+        try {
+            if (!closed) {
+                cluster.node(id).start(launch);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Until this is called, closing leaves the nodes' logs behind. */
+    synchronized void succeeded() {
+        succeeded = true;
+    }
+
+    String describe() throws IOException {
+        return String.join(
+                System.lineSeparator(),
+                "address        " + cluster.urls().getFirst(),
+                "token          " + cluster.token(),
+                "to stop it     clickledger local down --dir " + cluster.directory());
+    }
+
+    @Override
+    public synchronized void close() {
+        if (closed || keep) {
+            return;
+        }
+        closed = true;
+        cluster.kill();
+        if (succeeded) {
+            delete(cluster.directory());
+        } else {
+            cluster.nodes().forEach(node -> delete(node.dataDir()));
+        }
+    }
+
+    static void delete(Path directory) {
+        if (!Files.exists(directory)) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

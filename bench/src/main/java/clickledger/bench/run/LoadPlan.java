@@ -1,0 +1,38 @@
+package clickledger.bench.run;
+
+import clickledger.bench.traffic.Format;
+import clickledger.bench.traffic.Population;
+import clickledger.bench.traffic.Schedule;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to send and how.
+ *
+ * @param seed by default the lowest whose advertisers the cluster doesn't know yet
+ * @param start the event time of the first attempt; by default now, or on a manual clock the next start of a period
+ * @param checkedAdvertisers how many advertisers' totals to compare afterwards; 0 skips all checks
+ */
+public record LoadPlan(
+        @Nullable Long seed,
+        @Nullable Instant start,
+        Population population,
+        Schedule schedule,
+        List<Long> voidDelaysMs,
+        Sending sending,
+        double readsPerSecond,
+        int checkedAdvertisers) {
+
+    /** Part {@code part} of {@code parts}, from 0, sends that share of the requests. Part 0 also does all the rest. */
+    public record Sending(Format format, int requestSize, int threads, int part, int parts) {
+        public Sending {
+            if (requestSize < 1 || requestSize > 10_000) {
+                throw new IllegalArgumentException("a request holds 1 to 10,000 attempts");
+            }
+            if (threads < 1 || part < 0 || part >= parts) {
+                throw new IllegalArgumentException("threads and parts are counted from 1");
+            }
+        }
+    }
+}

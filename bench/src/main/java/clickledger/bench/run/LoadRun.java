@@ -1,0 +1,164 @@
+package clickledger.bench.run;
+
+import clickledger.bench.check.Billing;
+import clickledger.bench.check.CheckReport;
+import clickledger.bench.check.Expected;
+import clickledger.bench.traffic.ManualSteps;
+import clickledger.bench.traffic.Sent;
+import clickledger.bench.traffic.Traffic;
+import clickledger.client.ClickLedgerClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of the generator: send, measure, wait for the cluster, and compare. */
+public final class LoadRun {
+    /** Time to start the threads, so that the first requests are not late by the generator's own fault. */
+    private static final long LEAD_MS = 200;
+
+    /** How long part 0 gives the other parts to finish. */
+    private static final Duration STRAGGLER_PATIENCE = Duration.ofMinutes(2);
+
+    private final ClickLedgerClient writer;
+    private final LoadPlan plan;
+    private final Progress.Listener listener;
+    private final Meter meter = new Meter();
+    private volatile boolean sending = true;
+    private boolean manualClock;
+
+    /** The writer sends the traffic. Reads go through the target's own client, so they never queue behind it. */
+    public LoadRun(ClickLedgerClient writer, LoadPlan plan, Progress.Listener listener) {
+        this.writer = writer;
+        this.plan = plan;
+        this.listener = listener;
+    }
+
+    /** Only sends. Any server that takes {@code POST /v1/clicks} will do, if the plan voids nothing. */
+    public LoadReport sendOnly() {
+        Traffic traffic = traffic(() -> 1, () -> System.currentTimeMillis() + LEAD_MS);
+        Sender sender = new Sender(writer, traffic, plan.sending(), meter);
+        Sent sent = new RealTimeRun(plan.schedule(), plan.sending(), sender, meter, startNs(traffic)).run(listener);
+        return report(traffic, sent, null, null);
+    }
+
+    public LoadReport against(Target target) {
+        if (plan.sending().parts() > 1 && (target.manualClock() || plan.seed() == null || plan.start() == null)) {
+            throw new LoadException("parts need the real clock, and all the same seed and start");
+        }
+        if (plan.sending().part() > 0) {
+            return sendOnly();
+        }
+        manualClock = target.manualClock();
+        return manualClock ? onManualClock(target) : onRealClock(target);
+    }
+
+    private LoadReport onRealClock(Target target) {
+        Traffic traffic = traffic(target::unusedSeed, () -> System.currentTimeMillis() + LEAD_MS);
+        Sender sender = new Sender(writer, traffic, plan.sending(), meter);
+        long startNs = startNs(traffic);
+        LongSupplier offsetMs = () -> (System.nanoTime() - startNs) / 1_000_000;
+        Crew observers = startDashboards(target, traffic, sender, offsetMs, startNs);
+        new Freshness(target, traffic, meter, sender, offsetMs, () -> sending).start(observers, startNs);
+        Sent sent = whileObserved(
+                observers,
+                sender,
+                () -> new RealTimeRun(plan.schedule(), plan.sending(), sender, meter, startNs).run(listener));
+        if (plan.checkedAdvertisers() == 0) {
+            return report(traffic, sent, null, null);
+        }
+        listener.began(Progress.Step.CHECKING);
+        Expected expected = Expected.of(traffic, sent, null);
+        long deadlineNs = System.nanoTime() + STRAGGLER_PATIENCE.toNanos();
+        CheckReport check;
+        do {
+            target.awaitCounted();
+            check = CheckReport.compare(target.client(), expected, plan.checkedAdvertisers(), List.of());
+        } while (!check.exact() && plan.sending().parts() > 1 && System.nanoTime() - deadlineNs < 0);
+        return report(traffic, sent, null, check);
+    }
+
+    private LoadReport onManualClock(Target target) {
+        Billing billing = target.billing();
+        Traffic traffic = traffic(target::unusedSeed, () -> billing.nextStartMs(target.nowMs()));
+        Sender sender = new Sender(writer, traffic, plan.sending(), meter);
+        ManualClockRun run = new ManualClockRun(target, traffic, sender, meter);
+        Crew observers = startDashboards(target, traffic, sender, run::offsetMs, System.nanoTime());
+        Sent sent = whileObserved(observers, sender, () -> run.run(listener));
+        if (plan.checkedAdvertisers() == 0) {
+            return report(traffic, sent, null, null);
+        }
+        long firstStampMs = traffic.startMs() + ManualSteps.clockOffsetMs(0);
+        long lastMs = Math.max(sent.verdictsUntilMs() - 1, ManualSteps.clockOffsetMs(sent.verdictsUntilMs() - 1));
+        List<LocalDate> periods = billing.periodAt(
+                        firstStampMs - billing.grace().toMillis())
+                .datesUntil(billing.periodAt(traffic.startMs() + lastMs).plusDays(1))
+                .toList();
+        listener.began(Progress.Step.SEALING);
+        long cutNs = System.nanoTime();
+        target.seal(periods.getLast());
+        double sealSeconds = (System.nanoTime() - cutNs) / 1e9;
+        listener.began(Progress.Step.CHECKING);
+        Expected expected = Expected.of(traffic, sent, billing);
+        target.awaitCounted();
+        CheckReport check = CheckReport.compare(target.client(), expected, plan.checkedAdvertisers(), periods);
+        return report(traffic, sent, sealSeconds, check);
+    }
+
+    private Crew startDashboards(Target target, Traffic traffic, Sender sender, LongSupplier offsetMs, long startNs) {
+        Crew observers = new Crew(sender::fail);
+        if (plan.readsPerSecond() > 0) {
+            Dashboards dashboards = new Dashboards(target.client(), traffic, meter, offsetMs);
+            observers.start("dashboards", () -> dashboards.read(plan.readsPerSecond(), startNs, () -> sending));
+        }
+        return observers;
+    }
+
+    private Sent whileObserved(Crew observers, Sender sender, Supplier<Sent> run) {
+        Sent sent;
+        try {
+            sent = run.get();
+        } finally {
+            sending = false;
+        }
+        observers.join();
+        sender.awaitConfirmed();
+        return sent;
+    }
+
+    private Traffic traffic(LongSupplier defaultSeed, LongSupplier defaultStartMs) {
+        Long seed = plan.seed();
+        Instant start = plan.start();
+        return new Traffic(
+                seed == null ? defaultSeed.getAsLong() : seed,
+                start == null ? defaultStartMs.getAsLong() : start.toEpochMilli(),
+                plan.population(),
+                plan.schedule(),
+                plan.voidDelaysMs());
+    }
+
+    /** A start in the future is waited for. One in the past is a replay, which begins now. */
+    private static long startNs(Traffic traffic) {
+        return System.nanoTime() + Math.max(LEAD_MS, traffic.startMs() - System.currentTimeMillis()) * 1_000_000;
+    }
+
+    private LoadReport report(Traffic traffic, Sent sent, @Nullable Double sealSeconds, @Nullable CheckReport check) {
+        long clicks = LongStream.range(0, sent.attempts())
+                .parallel()
+                .filter(traffic::isNewClick)
+                .count();
+        return new LoadReport(
+                traffic.seed(),
+                Instant.ofEpochMilli(traffic.startMs()),
+                manualClock,
+                clicks,
+                meter.totals(),
+                meter.report(),
+                sealSeconds,
+                check);
+    }
+}

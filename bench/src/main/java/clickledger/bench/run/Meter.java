@@ -1,0 +1,133 @@
+package clickledger.bench.run;
+
+import clickledger.client.BatchResult;
+import clickledger.client.Outcome;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers a run's measurements by phase. A time belongs to the phase in which its request was due. Thread-safe. */
+final class Meter {
+    private static final int SIGNIFICANT_DIGITS = 3;
+
+    enum Timing {
+        CONFIRMATION,
+        VERDICT_CONFIRMATION,
+        FRESHNESS,
+        WATERMARK_LAG,
+        READ
+    }
+
+    private final Map<String, Phase> phases = new LinkedHashMap<>();
+    private final Histogram recentConfirmations = new Histogram(SIGNIFICANT_DIGITS);
+    private final Silences silences = new Silences(System.nanoTime());
+    private @Nullable Phase current;
+    private long confirmed;
+    private long duplicates;
+    private long verdicts;
+    private long watermarkLagMs;
+
+    private static final class Phase {
+        final Map<Timing, Histogram> micros = new EnumMap<>(Timing.class);
+        long startNs;
+        long durationNs;
+        long confirmed;
+        long backlog;
+        long verdicts;
+        long resentRequests;
+        long failedReads;
+        long longestGapNs;
+
+        Histogram of(Timing timing) {
+            return micros.computeIfAbsent(timing, _ -> new Histogram(SIGNIFICANT_DIGITS));
+        }
+    }
+
+    /** Ends the current phase, unless it is the one that is named. Null begins none. */
+    synchronized void enter(@Nullable String name, long attemptsDue) {
+        Phase next = name == null ? null : phase(name);
+        if (current != null && !current.equals(next)) {
+            current.durationNs = System.nanoTime() - current.startNs;
+            current.backlog = Math.max(0, attemptsDue - confirmed);
+        }
+        if (next != null && !next.equals(current)) {
+            next.startNs = System.nanoTime();
+        }
+        current = next;
+    }
+
+    synchronized void attemptsConfirmed(String phaseName, long dueNs, BatchResult result) {
+        long nowNs = System.nanoTime();
+        Phase phase = phase(phaseName);
+        time(phaseName, Timing.CONFIRMATION, nowNs - dueNs);
+        recentConfirmations.recordValue(Math.max(0, nowNs - dueNs) / 1000);
+        phase.longestGapNs = Math.max(phase.longestGapNs, silences.confirmed(dueNs, nowNs));
+        phase.resentRequests += result.requests() - 1;
+        confirmed += result.outcomes().size();
+        duplicates += result.count(Outcome.Status.DUPLICATE);
+        if (current != null) {
+            current.confirmed += result.outcomes().size();
+        }
+    }
+
+    synchronized void verdictsConfirmed(String phaseName, long dueNs, BatchResult result) {
+        time(phaseName, Timing.VERDICT_CONFIRMATION, System.nanoTime() - dueNs);
+        phase(phaseName).verdicts += result.outcomes().size();
+        verdicts += result.outcomes().size();
+    }
+
+    synchronized void watermarkLag(String phaseName, long lagMs) {
+        time(phaseName, Timing.WATERMARK_LAG, lagMs * 1_000_000);
+        watermarkLagMs = lagMs;
+    }
+
+    synchronized void time(String phaseName, Timing timing, long nanos) {
+        phase(phaseName).of(timing).recordValue(Math.max(0, nanos) / 1000);
+    }
+
+    synchronized void readFailed(String phaseName) {
+        phase(phaseName).failedReads++;
+    }
+
+    synchronized Progress progress(String phaseName, long offsetMs, long durationMs, long attemptsDue) {
+        double p99Ms = recentConfirmations.getValueAtPercentile(99) / 1e3;
+        recentConfirmations.reset();
+        long backlog = Math.max(0, attemptsDue - confirmed);
+        return new Progress(phaseName, offsetMs, durationMs, confirmed, backlog, p99Ms, watermarkLagMs);
+    }
+
+    synchronized LoadReport.Confirmed totals() {
+        return new LoadReport.Confirmed(confirmed, duplicates, verdicts);
+    }
+
+    synchronized List<PhaseReport> report() {
+        return phases.entrySet().stream()
+                .filter(entry -> entry.getValue().durationNs > 0)
+                .map(entry -> report(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private static PhaseReport report(String name, Phase phase) {
+        return new PhaseReport(
+                name,
+                phase.durationNs / 1e9,
+                phase.confirmed,
+                phase.backlog,
+                phase.verdicts,
+                phase.resentRequests,
+                Percentiles.ofMicros(phase.of(Timing.CONFIRMATION)),
+                phase.longestGapNs / 1e6,
+                Percentiles.ofMicros(phase.of(Timing.VERDICT_CONFIRMATION)),
+                Percentiles.ofMicros(phase.of(Timing.FRESHNESS)),
+                Percentiles.ofMicros(phase.of(Timing.WATERMARK_LAG)),
+                Percentiles.ofMicros(phase.of(Timing.READ)),
+                phase.failedReads);
+    }
+
+    private Phase phase(String name) {
+        return phases.computeIfAbsent(name, _ -> new Phase());
+    }
+}

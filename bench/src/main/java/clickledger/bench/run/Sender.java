@@ -1,0 +1,136 @@
+package clickledger.bench.run;
+
+import clickledger.bench.traffic.Traffic;
+import clickledger.bench.traffic.TrafficWriter;
+import clickledger.client.Batch;
+import clickledger.client.BatchResult;
+import clickledger.client.Click;
+import clickledger.client.ClickLedgerClient;
+import clickledger.client.Outcome;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+
+/** Turns spans of the traffic into requests, and keeps the run's first failure. */
+final class Sender {
+    private final ClickLedgerClient client;
+    private final Traffic traffic;
+    private final LoadPlan.Sending sending;
+    private final Meter meter;
+    private final AtomicReference<Throwable> failure = new AtomicReference<>();
+
+    Sender(ClickLedgerClient client, Traffic traffic, LoadPlan.Sending sending, Meter meter) {
+        this.client = client;
+        this.traffic = traffic;
+        this.sending = sending;
+        this.meter = meter;
+    }
+
+    /**
+     * Has the crew send this part's share of a range of attempts. Requests are taken in order, and one that is taken is
+     * sent, so stopping leaves no holes.
+     *
+     * @param dueNs when the request that ends with an attempt is due
+     * @return gives, once the crew is done, the index up to which attempts were sent
+     */
+    LongSupplier startAttempts(Crew crew, long from, long to, LongUnaryOperator dueNs, BooleanSupplier goOn) {
+        long stride = (long) sending.requestSize() * sending.parts();
+        AtomicLong next = new AtomicLong(from + (long) sending.requestSize() * sending.part());
+        for (int thread = 0; thread < sending.threads(); thread++) {
+            crew.start("clicks-" + thread, () -> {
+                TrafficWriter writer = new TrafficWriter(traffic, sending.format());
+                Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+                while (goOn.getAsBoolean() && !failed()) {
+                    long first = next.getAndAdd(stride);
+                    long end = Math.min(to, first + sending.requestSize());
+                    if (first >= to) {
+                        return;
+                    }
+                    for (long index = first; index < end; index++) {
+                        writer.addAttempt(index, batch);
+                    }
+                    sendAttempts(batch.build(), end - 1, dueNs.applyAsLong(end - 1));
+                }
+            });
+        }
+        return () -> Math.min(to, next.get());
+    }
+
+    private void sendAttempts(Batch batch, long lastIndex, long dueNs) {
+        String phase = traffic.schedule().stretchOf(lastIndex).phase();
+        Pace.sleepUntilTick(dueNs);
+        send(batch, result -> meter.attemptsConfirmed(phase, dueNs, result));
+    }
+
+    /** Sends now the verdicts that are due from one offset to another. */
+    void sendVerdicts(long fromMs, long toMs, LongSupplier requestDueNs) {
+        String phase = traffic.schedule().stretchAt(fromMs).phase();
+        TrafficWriter writer = new TrafficWriter(traffic, sending.format());
+        Batch.Builder batch = new Batch.Builder(Batch.Kind.VERDICTS);
+        Runnable flush = () -> {
+            if (batch.size() > 0 && !failed()) {
+                long dueNs = requestDueNs.getAsLong();
+                send(batch.build(), result -> meter.verdictsConfirmed(phase, dueNs, result));
+            }
+        };
+        traffic.fraud().forEachDue(fromMs, toMs, (index, fraud, retraction) -> {
+            if (!failed()) {
+                writer.addVerdict(index, fraud, retraction, batch);
+            }
+            if (batch.size() == sending.requestSize()) {
+                flush.run();
+            }
+        });
+        flush.run();
+    }
+
+    private void send(Batch batch, Consumer<BatchResult> onConfirmed) {
+        failWith(client.send(batch).thenAccept(result -> {
+            result.outcomes().forEach(Sender::requireConfirmed);
+            onConfirmed.accept(result);
+        }));
+    }
+
+    /** Sends a click that is no part of the traffic, and is not measured. */
+    void sendProbe(Click click) {
+        failWith(client.submit(click).thenAccept(Sender::requireConfirmed));
+    }
+
+    private void failWith(CompletableFuture<?> write) {
+        write.whenComplete((_, problem) -> {
+            if (problem != null) {
+                fail(problem);
+            }
+        });
+    }
+
+    /** The generator sends only valid items, so any other outcome leaves the expected totals unknown. */
+    private static void requireConfirmed(Outcome outcome) {
+        if (!outcome.confirmed()) {
+            String what = outcome.status() == Outcome.Status.RETRY ? "never confirmed" : "rejected";
+            throw new LoadException("an item was " + what + " (" + outcome.code() + "): " + outcome.detail());
+        }
+    }
+
+    /** Waits until all that was sent is confirmed, and throws the first failure. */
+    void awaitConfirmed() {
+        client.flush();
+        Throwable first = failure.get();
+        if (first != null) {
+            throw first instanceof RuntimeException unchecked ? unchecked : new CompletionException(first);
+        }
+    }
+
+    void fail(Throwable problem) {
+        failure.compareAndSet(null, problem instanceof CompletionException ? problem.getCause() : problem);
+    }
+
+    boolean failed() {
+        return failure.get() != null;
+    }
+}

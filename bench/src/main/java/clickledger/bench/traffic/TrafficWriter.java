@@ -1,0 +1,111 @@
+package clickledger.bench.traffic;
+
+import static clickledger.bench.traffic.TrafficLine.ascii;
+
+import clickledger.client.Batch;
+
+/** Writes attempts and verdicts as JSON, into batches. Each thread needs its own. */
+public final class TrafficWriter {
+    private static final byte[] CLICK_ID = ascii("{\"click_id\":\"");
+    private static final byte[] ADVERTISER_ID = ascii("\",\"advertiser_id\":");
+    private static final byte[] AD_ID = ascii(",\"ad_id\":");
+    private static final byte[] EVENT_TIME = ascii(",\"event_time\":");
+    private static final byte[] COST = ascii(",\"cost_micros\":");
+    private static final byte[] SOURCE = ascii(",\"source\":\"pub-");
+    private static final byte[] VERDICT_ID = ascii("\",\"verdict_id\":\"v-");
+    private static final byte[] VOID = ascii("\",\"action\":\"void\",\"reason\":\"click farm\"");
+    private static final byte[] RETRACT = ascii("\",\"action\":\"retract\",\"reason\":\"appeal upheld\"");
+    private static final byte[] LONG_PREFIX = ascii("lanternfield/ad-exchange/region-1/edge-redirector/signed-clicks/");
+
+    private static final int SOURCES = 1000;
+    private static final long VOID_NEEDS_EVENT_TIME_MS = 3_600_000;
+
+    /** Keeps the dice of a second try at an id clear of all attempts' indexes. */
+    private static final int TRY_SHIFT = 44;
+
+    private final Traffic traffic;
+    private final Format format;
+    private final Dice[] idWords = new Dice[4];
+    private final Dice source;
+    private final TrafficLine line = new TrafficLine();
+
+    public TrafficWriter(Traffic traffic, Format format) {
+        this.traffic = traffic;
+        this.format = format;
+        for (int word = 0; word < idWords.length; word++) {
+            idWords[word] = new Dice(traffic.seed(), "id " + word);
+        }
+        source = new Dice(traffic.seed(), "source");
+    }
+
+    public void addAttempt(long index, Batch.Builder batch) {
+        Traffic.Click click = traffic.attempt(index);
+        beginWithId(click.index());
+        int advertiser = traffic.population().ownerOf(click.ad());
+        line.text(ADVERTISER_ID).number(traffic.advertiserId(advertiser));
+        line.text(AD_ID).number(traffic.adId(click.ad()));
+        eventTime(click.eventTimeMs());
+        line.text(COST).number(click.costMicros());
+        line.text(SOURCE).number(source.between(click.index(), 0, SOURCES)).text('"');
+        end(batch);
+    }
+
+    public void addVerdict(long clickIndex, Fraud.Case fraud, boolean retraction, Batch.Builder batch) {
+        beginWithId(clickIndex);
+        line.text(VERDICT_ID).number(clickIndex).text(retraction ? RETRACT : VOID);
+        if (!retraction && fraud.delayMs() >= VOID_NEEDS_EVENT_TIME_MS) {
+            eventTime(traffic.click(clickIndex).eventTimeMs());
+        }
+        end(batch);
+    }
+
+    private void end(Batch.Builder batch) {
+        line.text('}');
+        batch.addJson(line.bytes, 0, line.length);
+    }
+
+    private void eventTime(long epochMs) {
+        line.text(EVENT_TIME);
+        if (format.times() == Format.Times.EPOCH) {
+            line.number(epochMs);
+        } else {
+            line.text('"').rfc3339(epochMs).text('"');
+        }
+    }
+
+    /** Tries ids until one falls outside the idle partitions. */
+    private void beginWithId(long clickIndex) {
+        Idle idle = traffic.schedule().stretchOf(clickIndex).mix().idle();
+        int tries = 0;
+        do {
+            line.length = 0;
+            line.text(CLICK_ID);
+            id(clickIndex, tries++);
+        } while (idle.any() && idle.holds(line.bytes, CLICK_ID.length, line.length - CLICK_ID.length));
+    }
+
+    private void id(long clickIndex, long earlierTries) {
+        long roll = clickIndex + (earlierTries << TRY_SHIFT);
+        switch (format.ids()) {
+            case UUID -> {
+                long high = idWords[0].bits(roll);
+                long low = idWords[1].bits(roll);
+                line.hex(high >>> 32, 8).text('-').hex(high >>> 16, 4).text('-');
+                line.text('4').hex(high, 3).text('-');
+                line.hex(0x8000 | (low >>> 50), 4).text('-').hex(low, 12);
+            }
+            case LONG -> {
+                line.text(LONG_PREFIX);
+                for (Dice word : idWords) {
+                    line.hex(word.bits(roll), 16);
+                }
+            }
+            case SEQUENTIAL -> {
+                line.number(traffic.seed()).text('-').number(clickIndex);
+                if (earlierTries > 0) {
+                    line.text('.').number(earlierTries);
+                }
+            }
+        }
+    }
+}

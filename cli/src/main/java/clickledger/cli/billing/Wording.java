@@ -1,0 +1,77 @@
+package clickledger.cli.billing;
+
+import clickledger.server.http.Money;
+import java.math.BigDecimal;
+import java.util.Currency;
+import java.util.Locale;
+import tools.jackson.databind.JsonNode;
+
+/** Puts the API's answers into words for a terminal. */
+public final class Wording {
+    private Wording() {}
+
+    /** Click ids, sources and reasons come from outside, and must not steer the terminal. */
+    public static String text(JsonNode parent, String field) {
+        return parent.path(field).asString("").replaceAll("[\\p{Cc}\\p{Cf}]", "?");
+    }
+
+    public static String money(JsonNode parent, String field) {
+        return Money.format(Money.ofMicros(parent.required(field).bigIntegerValue()));
+    }
+
+    static String figures(JsonNode total) {
+        return String.format(
+                Locale.ROOT,
+                "%,d clicks, %,d voided, cost %s",
+                total.get("clicks").longValue(),
+                total.get("voided").longValue(),
+                money(total, "cost_micros"));
+    }
+
+    static String invoice(JsonNode invoice) {
+        String currency = text(invoice, "currency");
+        BigDecimal due = new BigDecimal(
+                invoice.get("amount_due").bigIntegerValue(),
+                Currency.getInstance(currency).getDefaultFractionDigits());
+        return "invoice %s of %s for advertiser %s: %s; due %s %s"
+                .formatted(
+                        text(invoice, "number"),
+                        text(invoice, "period"),
+                        text(invoice, "advertiser_id"),
+                        figures(invoice),
+                        Money.format(due),
+                        currency);
+    }
+
+    static String line(JsonNode line) {
+        return "line for ad %s on %s: %s".formatted(text(line, "ad_id"), text(line, "service_period"), figures(line));
+    }
+
+    static String entry(JsonNode entry) {
+        return String.format(
+                Locale.ROOT,
+                "entry %s, %s, billed to %s: %+,d clicks, cost %s; now %s",
+                text(entry, "entry_id"),
+                text(entry, "reason"),
+                text(entry, "billing_period"),
+                entry.get("clicks_delta").longValue(),
+                money(entry, "cost_delta_micros"),
+                figures(entry));
+    }
+
+    static String cause(JsonNode cause) {
+        String click = "%s at %s: click %s, cost %s"
+                .formatted(
+                        text(cause, "change"), text(cause, "at"), text(cause, "click_id"), money(cause, "cost_micros"));
+        JsonNode verdict = cause.path("verdict");
+        return click
+                + optional(", from ", cause, "source")
+                + optional("; verdict ", verdict, "verdict_id")
+                + optional(" by ", verdict, "author")
+                + optional(": ", verdict, "reason");
+    }
+
+    private static String optional(String lead, JsonNode parent, String field) {
+        return parent.hasNonNull(field) ? lead + text(parent, field) : "";
+    }
+}

@@ -1,0 +1,99 @@
+package clickledger.cluster.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import clickledger.cluster.config.ConfigException;
+import clickledger.core.backup.Snapshot;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.Durable;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The backups of one cluster: numbered snapshots, and a folder for each shard with the files that they share. */
+public record BackupFolder(Path directory) {
+    private static final int FORMAT = 1;
+    private static final String SUFFIX = ".snapshot";
+
+    /** Creates the folder if need be, readable by its owner alone, and keeps any other backup out until closed. */
+    public Closeable lock() throws IOException {
+        if (!Files.exists(directory)) {
+            Durable.createDirectories(directory);
+            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+        }
+        FileChannel channel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new ConfigException("another backup is writing to " + directory);
+        }
+        return channel;
+    }
+
+    /** Oldest first. */
+    public List<String> snapshots() throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.matches("\\d+\\" + SUFFIX))
+                    .map(name -> name.replace(SUFFIX, ""))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    public String newest() throws IOException {
+        List<String> snapshots = snapshots();
+        if (snapshots.isEmpty()) {
+            throw new ConfigException(directory + " holds no finished backup");
+        }
+        return snapshots.getLast();
+    }
+
+    public Snapshot read(String name) throws IOException {
+        return Durable.read(directory.resolve(name + SUFFIX), FORMAT, Snapshot.class)
+                .orElseThrow(() -> new ConfigException(directory + " has no snapshot " + name));
+    }
+
+    /** Ends a backup, whose files must all be there, and returns its name. */
+    public String add(Snapshot snapshot) throws IOException {
+        String name = String.format(Locale.ROOT, "%06d", snapshots().isEmpty() ? 1 : Long.parseLong(newest()) + 1);
+        Durable.write(directory.resolve(name + SUFFIX), FORMAT, snapshot);
+        return name;
+    }
+
+    /** Deletes all but the newest snapshots, and then the files that none of those needs. */
+    public void prune(int keep) throws IOException {
+        List<String> names = snapshots();
+        List<Snapshot> kept = new ArrayList<>();
+        for (int i = 0; i < names.size(); i++) {
+            if (i < names.size() - keep) {
+                Files.delete(directory.resolve(names.get(i) + SUFFIX));
+            } else {
+                kept.add(read(names.get(i)));
+            }
+        }
+        Durable.syncDirectory(directory);
+        for (ShardId shard : kept.getLast().spec().allShards()) {
+            try (BackedUpFiles files = files(shard)) {
+                files.keepOnly(kept.stream()
+                        .flatMap(snapshot -> snapshot.of(shard).files().stream())
+                        .distinct()
+                        .toList());
+            }
+        }
+    }
+
+    public BackedUpFiles files(ShardId shard) {
+        return new BackedUpFiles(directory.resolve(shard.toString()));
+    }
+}

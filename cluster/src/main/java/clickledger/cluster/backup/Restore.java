@@ -1,0 +1,76 @@
+package clickledger.cluster.backup;
+
+import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.host.Seeding;
+import clickledger.cluster.members.RosterKeeper;
+import clickledger.core.backup.GapKeeper;
+import clickledger.core.backup.Snapshot;
+import clickledger.core.control.ControlReplica;
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.DiskFileStore;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One snapshot on its way into a new cluster. */
+public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
+    /** The named snapshot or else the newest, for a new cluster that is given these settings. */
+    public static Restore of(BackupFolder folder, @Nullable String name, Map<String, String> settings)
+            throws IOException {
+        for (Setting<?> fixed : Setting.OF_CLUSTER) {
+            if (settings.containsKey(fixed.name()) && !fixed.equals(Setting.REPLICAS)) {
+                throw new ConfigException("setting " + fixed.name() + " comes from the backup, and cannot change");
+            }
+        }
+        String chosen = name == null ? folder.newest() : name;
+        return new Restore(folder, chosen, folder.read(chosen));
+    }
+
+    /** The snapshot that a node's cluster was defined from, so that all its nodes get the same. */
+    public static Restore forNode(BackupFolder folder, NodeConfig config) throws IOException {
+        ClusterDefinition.Origin origin = config.definition().origin();
+        if (origin == null) {
+            throw new ConfigException(config.configDir() + " was not written by init --from-backup");
+        }
+        Restore restore = of(folder, origin.snapshot(), Map.of());
+        if (!restore.snapshot().spec().clusterId().equals(origin.clusterId())) {
+            throw new ConfigException(folder.directory() + " holds the backups of another cluster");
+        }
+        return restore;
+    }
+
+    public ClusterDefinition define(ClusterDefinition fresh) {
+        return fresh.continuing(snapshot.spec(), name);
+    }
+
+    /** Copies and checks the files of the node's shards. It can be run again until the node has started. */
+    public void seed(NodeConfig config) throws IOException {
+        Seeding seeding = new Seeding(config);
+        for (ShardId shard : seeding.shards()) {
+            Checkpoint checkpoint = snapshot.of(shard);
+            try (BackedUpFiles backedUp = folder.files(shard);
+                    DiskFileStore store = new DiskFileStore(seeding.filesFolder(shard))) {
+                for (FileRef file : checkpoint.files()) {
+                    backedUp.restore(file, store);
+                    CheckpointPart.namedBy(store, file).forEach(named -> backedUp.restore(named, store));
+                }
+            }
+            seeding.install(
+                    shard, shard.equals(ShardId.CONTROL) ? controlState() : checkpoint.state(), checkpoint.files());
+        }
+    }
+
+    /** Seals, tokens and the manual time carry over. The old cluster's nodes don't. */
+    private byte[] controlState() {
+        return ControlReplica.edit(snapshot.of(ShardId.CONTROL), concerns -> {
+            concerns.remove(RosterKeeper.NAME);
+            concerns.put(GapKeeper.NAME, GapKeeper.restored(concerns.get(GapKeeper.NAME), snapshot));
+        });
+    }
+}

@@ -1,7 +1,0 @@
-package clickledger.core.archive;
-
-import clickledger.core.replica.Done;
-import clickledger.core.replica.Request;
-
-/** Asks a replica to copy a segment's files from their writer. They are on its disk when it answers. */
-public record CopySegment(ArchivedSegment segment, int fromNode) implements Request<Done> {}

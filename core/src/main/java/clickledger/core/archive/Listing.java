@@ -1,6 +1,0 @@
-package clickledger.core.archive;
-
-import java.util.List;
-
-/** The log entry that adds consecutive segments to the manifest. A majority of the voters holds their files. */
-public record Listing(List<ArchivedSegment> segments) {}

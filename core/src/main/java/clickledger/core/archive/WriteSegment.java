@@ -1,6 +1,0 @@
-package clickledger.core.archive;
-
-import clickledger.core.replica.Request;
-
-/** Asks a replica to write a rolled segment's files. They are on its disk when it answers. */
-public record WriteSegment(long number) implements Request<ArchivedSegment> {}

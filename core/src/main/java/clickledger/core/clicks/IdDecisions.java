@@ -1,0 +1,16 @@
+package clickledger.core.clicks;
+
+import clickledger.core.clicks.ids.Repeats;
+import java.util.List;
+
+/**
+ * What the id index says of one entry's attempts and voids. The leader finds it out before it proposes the entry, and
+ * logs it, so that the other replicas need neither probe nor read. It is true only where the log stood then, and a
+ * replica that comes to the entry elsewhere finds it out again.
+ *
+ * @param position that of the entry's first row
+ * @param segment the one that was open
+ * @param stampMs the entry's stamp
+ * @param clicks the latest click of each void's id, by the void's place among all the entry's verdicts
+ */
+record IdDecisions(long position, long segment, long stampMs, Repeats repeats, List<Writes.Found> clicks) {}

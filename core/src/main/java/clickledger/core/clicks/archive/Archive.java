@@ -1,0 +1,184 @@
+package clickledger.core.clicks.archive;
+
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A click replica's archive: the replicated manifest, the files on this disk, and the work that gets from a rolled
+ * segment to a listed one. Call it on the loop. It owns the files that {@link ArchiveNames} names.
+ */
+public final class Archive {
+    /** What the archive needs of the replica around it. None of it is called before the constructor returns. */
+    public interface Owner {
+        /** A rolled segment that {@link #rows} doesn't hold. */
+        RawSegment segment(long number);
+
+        /** The stamp of the open segment's first row, or the shard's present stamp if that segment is empty. */
+        long rolledThroughMs();
+
+        /** Proposes an entry that, on every replica, calls {@link #apply}. */
+        CompletableFuture<?> propose(Listing listing);
+    }
+
+    private static final int MAX_UNLISTED_SEGMENTS = 32;
+    private static final int MANIFEST_PAGE_SEGMENTS = 4096;
+    private static final long ROLL_POLL_MS = 20;
+    private static final int ROLL_POLLS = 100;
+
+    private final ReplicaContext context;
+    private final Owner owner;
+    private final Catalog catalog;
+    private final LocalCopies copies;
+    private final Backfill backfill;
+    private final DayCloser dayCloser;
+    private final long listedAtStart;
+    private @Nullable Lister lister;
+
+    public Archive(ReplicaContext context, ArchiveFormat format, ArchiveState state, Owner owner) {
+        this.context = context;
+        this.owner = owner;
+        catalog = new Catalog(context, state);
+        listedAtStart = catalog.listedCount();
+        copies = new LocalCopies(context, format, catalog, owner::segment);
+        dayCloser = new DayCloser(context, catalog, copies, this::archivedThroughMs);
+        backfill = new Backfill(context, catalog, copies, dayCloser::closeIfDue);
+        backfill.wake();
+    }
+
+    /** Call it while applying the entry that rolled the segment. */
+    public void rolled(SegmentInfo segment) {
+        catalog.rolled(segment);
+        wakeLister();
+    }
+
+    public void apply(Listing listing) {
+        for (ArchivedSegment segment : listing.segments()) {
+            if (catalog.list(segment)) {
+                copies.settle(segment);
+            }
+        }
+        backfill.wake();
+        context.loop().execute(dayCloser::closeIfDue);
+        wakeLister();
+    }
+
+    public void leadershipChanged(boolean leading) {
+        if (lister != null) {
+            lister.stop();
+        }
+        lister = leading ? new Lister(context, catalog, owner::propose) : null;
+        wakeLister();
+    }
+
+    /** Answers the archive's own requests, on leader and followers alike, and refuses any other as invalid. */
+    public CompletableFuture<?> handle(Request<?> request) {
+        return switch (request) {
+            case ReadManifest read -> manifest(read);
+            case WriteSegment(long number) -> writeOnceRolled(number, ROLL_POLLS);
+            case CopySegment(ArchivedSegment segment, int fromNode) -> copies.copy(segment, fromNode);
+            default ->
+                refuse(
+                        Refusal.Code.INVALID,
+                        "doesn't know the request " + request.getClass().getName());
+        };
+    }
+
+    public ArchivedRows rows() {
+        return copies;
+    }
+
+    /** Every row stamped before this time is in a listed file. */
+    public long archivedThroughMs() {
+        return catalog.firstUnlistedStampMs(owner.rolledThroughMs());
+    }
+
+    public long unlistedSegments() {
+        return catalog.rolledCount() - catalog.listedCount();
+    }
+
+    /** Whether the leader must refuse writes until the archive has caught up. */
+    public boolean backlogged() {
+        return unlistedSegments() > MAX_UNLISTED_SEGMENTS;
+    }
+
+    /**
+     * For a checkpoint: the segments that are rolled by now, once they are all listed and on this disk. Until then the
+     * log has their only durable copy. The state thus runs ahead of the checkpoint's entry by some committed listings,
+     * which a replay takes for repeats.
+     */
+    public CompletableFuture<ArchiveState> stateOnceHeld() {
+        // An idle shard lists nothing, but it still takes checkpoints.
+        context.loop().execute(dayCloser::closeIfDue);
+        List<ArchiveState.Day> days = catalog.days().all();
+        List<CompletableFuture<ArchivedSegment>> segments = LongStream.range(
+                        catalog.days().endSegment(), catalog.rolledCount())
+                .mapToObj(this::whenSafeToName)
+                .toList();
+        return CompletableFuture.allOf(segments.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> new ArchiveState(
+                        days, segments.stream().map(CompletableFuture::join).toList(), List.of()));
+    }
+
+    /** A file that the last checkpoint named may be lost for good. Waiting for it would only keep the log from being trimmed. */
+    private CompletableFuture<ArchivedSegment> whenSafeToName(long number) {
+        return number < listedAtStart
+                ? CompletableFuture.completedFuture(Objects.requireNonNull(catalog.listed(number)))
+                : copies.whenHeld(number);
+    }
+
+    /** Later, so that nothing is sent or proposed from within the apply of an entry. */
+    private void wakeLister() {
+        if (lister != null) {
+            context.loop().execute(lister::advance);
+        }
+    }
+
+    private CompletableFuture<ArchiveManifest> manifest(ReadManifest read) {
+        ArchiveState state = catalog.state();
+        Set<Long> lacking = Set.copyOf(copies.missing());
+        long throughMs = archivedThroughMs();
+        return context.loop().query(() -> {
+            List<ArchivedSegment> segments = Stream.concat(
+                            catalog.days().near(read, state.days()), state.listed().stream())
+                    .filter(read::wants)
+                    .limit(MANIFEST_PAGE_SEGMENTS)
+                    .toList();
+            List<Long> missing = segments.stream()
+                    .map(ArchivedSegment::number)
+                    .filter(lacking::contains)
+                    .toList();
+            return new ArchiveManifest(segments, missing, throughMs, segments.size() == MANIFEST_PAGE_SEGMENTS);
+        });
+    }
+
+    /** A follower learns of the roll a little after the leader, who may ask it at once. */
+    private CompletableFuture<ArchivedSegment> writeOnceRolled(long number, int pollsLeft) {
+        if (number < catalog.listedCount()) {
+            return CompletableFuture.failedFuture(copies.listedAlready(number));
+        }
+        if (number < catalog.rolledCount()) {
+            return copies.write(number);
+        }
+        if (pollsLeft == 0) {
+            return refuse(Refusal.Code.UNAVAILABLE, "has not reached segment " + number + " on this replica");
+        }
+        CompletableFuture<Integer> later = new CompletableFuture<>();
+        context.loop().schedule(ROLL_POLL_MS, () -> later.complete(pollsLeft - 1));
+        return later.thenCompose(left -> writeOnceRolled(number, left));
+    }
+
+    private <T> CompletableFuture<T> refuse(Refusal.Code code, String problem) {
+        return CompletableFuture.failedFuture(new Refusal(code, context.shard() + " " + problem));
+    }
+}

@@ -1,0 +1,19 @@
+package clickledger.core.clicks.archive;
+
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.io.FileStore;
+import clickledger.core.replica.ShardId;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and reads archive files. Safe for any thread. */
+public interface ArchiveFormat {
+    /**
+     * Writes the segment's files durably, under the names that {@link ArchiveNames} gives.
+     *
+     * @param listed the segment's line in the manifest, if it has one: an earlier release's files are made as they were
+     */
+    ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed);
+
+    ArchivedRows.Reader open(FileStore store, ArchivedSegment segment);
+}

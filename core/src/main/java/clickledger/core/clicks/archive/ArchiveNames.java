@@ -1,0 +1,34 @@
+package clickledger.core.clicks.archive;
+
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.ShardId;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Names archive files after their segment and their content, so that one name never has two contents. */
+public final class ArchiveNames {
+    private static final int HASH_DIGITS = 16;
+    private static final Pattern NAME = Pattern.compile("[a-z]+-click-\\d+-(\\d+)-[0-9a-f]+\\.parquet");
+
+    private ArchiveNames() {}
+
+    /** {@code table} is {@code attempts} or {@code verdicts}. */
+    public static String of(String table, ShardId shard, long segment, String sha256) {
+        return String.format(
+                Locale.ROOT, "%s-%s-%010d-%s.parquet", table, shard, segment, sha256.substring(0, HASH_DIGITS));
+    }
+
+    /** The part of the manifest that ends at the period's cut. */
+    public static String ofDay(int period) {
+        return "manifest-" + BillingCalendar.name(period) + CheckpointPart.SUFFIX;
+    }
+
+    /** Empty for a file that is no Parquet file of the archive. */
+    public static OptionalLong segmentOf(String name) {
+        Matcher matcher = NAME.matcher(name);
+        return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
+    }
+}

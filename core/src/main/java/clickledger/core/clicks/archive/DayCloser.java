@@ -1,0 +1,50 @@
+package clickledger.core.clicks.archive;
+
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.ReplicaContext;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Moves a day's segments from memory to {@link Days}, once they are all listed and this replica holds them. */
+final class DayCloser {
+    private final ReplicaContext context;
+    private final Catalog catalog;
+    private final LocalCopies copies;
+    private final LongSupplier archivedThroughMs;
+    private boolean writing;
+
+    DayCloser(ReplicaContext context, Catalog catalog, LocalCopies copies, LongSupplier archivedThroughMs) {
+        this.context = context;
+        this.catalog = catalog;
+        this.copies = copies;
+        this.archivedThroughMs = archivedThroughMs;
+    }
+
+    void closeIfDue() {
+        List<ArchivedSegment> recent = catalog.recent();
+        if (writing || recent.isEmpty()) {
+            return;
+        }
+        BillingCalendar calendar = context.spec().calendar();
+        int period = calendar.firstUncutPeriod(recent.getFirst().firstStampMs());
+        long cutMs = calendar.cutMs(period);
+        if (archivedThroughMs.getAsLong() < cutMs) {
+            return;
+        }
+        List<ArchivedSegment> segments = recent.stream()
+                .takeWhile(segment -> segment.firstStampMs() < cutMs)
+                .toList();
+        if (segments.stream().allMatch(segment -> copies.holdsListed(segment.number()))) {
+            writing = true;
+            context.loop()
+                    .orStop(context.loop()
+                            .background(() -> catalog.days().write(period, segments))
+                            .thenAccept(day -> {
+                                catalog.close(day);
+                                copies.forgetClosedDays();
+                                writing = false;
+                                closeIfDue();
+                            }));
+        }
+    }
+}

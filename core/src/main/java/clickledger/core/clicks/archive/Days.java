@@ -1,0 +1,88 @@
+package clickledger.core.clicks.archive;
+
+import clickledger.core.clicks.archive.ArchiveState.Day;
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.Wire;
+import clickledger.core.model.BillingCalendar;
+import java.util.List;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+
+/**
+ * The manifest of the days that are over, one file a day, so that neither memory nor checkpoints grow by segment. This
+ * replica holds every file of these days. Any thread may read.
+ */
+final class Days {
+    private record Lines(List<ArchivedSegment> segments) {}
+
+    /** As far back as verdicts and recounts reach. */
+    private static final int CACHED_DAYS = 64;
+
+    private final FileStore store;
+    private final BillingCalendar calendar;
+    private final ConcurrentSkipListMap<Integer, List<ArchivedSegment>> cache = new ConcurrentSkipListMap<>();
+    private volatile List<Day> days;
+
+    Days(FileStore store, BillingCalendar calendar, List<Day> saved) {
+        this.store = store;
+        this.calendar = calendar;
+        days = List.copyOf(saved);
+    }
+
+    List<Day> all() {
+        return days;
+    }
+
+    long endSegment() {
+        List<Day> known = days;
+        return known.isEmpty() ? 0 : known.getLast().endSegment();
+    }
+
+    Day write(int period, List<ArchivedSegment> segments) {
+        List<FileRef> files = segments.stream()
+                .flatMap(segment -> segment.files().stream())
+                .map(ArchiveFile::ref)
+                .toList();
+        FileRef part = CheckpointPart.write(store, ArchiveNames.ofDay(period), Wire.encode(new Lines(segments)), files);
+        return new Day(period, segments.getLast().number() + 1, part);
+    }
+
+    /** On the loop only. */
+    synchronized void add(Day next) {
+        days = Stream.concat(days.stream(), Stream.of(next)).toList();
+    }
+
+    /** A segment before {@link #endSegment}. It may read a file. */
+    ArchivedSegment segment(long number) {
+        Day day = days.stream()
+                .filter(each -> number < each.endSegment())
+                .findFirst()
+                .orElseThrow();
+        List<ArchivedSegment> segments = segments(day);
+        return segments.get((int) (number - segments.getFirst().number()));
+    }
+
+    /** The segments of those of the given days that may overlap the range. It reads files as the stream reaches them. */
+    Stream<ArchivedSegment> near(ReadManifest range, List<Day> among) {
+        return among.stream()
+                .filter(day -> day.endSegment() > range.fromSegment()
+                        && calendar.cutMs(day.period()) > range.fromMs()
+                        && calendar.cutMs(day.period() - 1) < range.toMs())
+                .flatMap(day -> segments(day).stream());
+    }
+
+    static List<ArchivedSegment> read(FileStore store, Day day) {
+        return Wire.decode(CheckpointPart.read(store, day.part()).state(), Lines.class)
+                .segments();
+    }
+
+    private List<ArchivedSegment> segments(Day day) {
+        List<ArchivedSegment> segments = cache.computeIfAbsent(day.period(), _ -> read(store, day));
+        if (cache.size() > CACHED_DAYS) {
+            cache.pollFirstEntry();
+        }
+        return segments;
+    }
+}

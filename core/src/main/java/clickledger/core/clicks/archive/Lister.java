@@ -1,0 +1,124 @@
+package clickledger.core.clicks.archive;
+
+import clickledger.core.replica.ReplicaContext;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's part, for one term: has each rolled segment written by one voter and copied by the others, then logs
+ * its listing. It remembers nothing that the next leader needs.
+ */
+final class Lister {
+    private static final Logger LOG = LoggerFactory.getLogger(Lister.class);
+    private static final int SEGMENTS_AT_ONCE = 4;
+    private static final long RETRY_MS = 200;
+    private static final long FIRST_TIMEOUT_MS = 8_000;
+    private static final long LONGEST_TIMEOUT_MS = 120_000;
+    private static final int TRIES_PER_WARNING = 20;
+
+    private final ReplicaContext context;
+    private final Catalog catalog;
+    private final Function<Listing, CompletableFuture<?>> propose;
+    private final TreeMap<Long, ArchivedSegment> onMajority = new TreeMap<>();
+    private long nextToStart;
+    private boolean proposing;
+    private boolean stopped;
+
+    Lister(ReplicaContext context, Catalog catalog, Function<Listing, CompletableFuture<?>> propose) {
+        this.context = context;
+        this.catalog = catalog;
+        this.propose = propose;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    void advance() {
+        if (stopped) {
+            return;
+        }
+        nextToStart = Math.max(nextToStart, catalog.listedCount());
+        while (nextToStart < Math.min(catalog.rolledCount(), catalog.listedCount() + SEGMENTS_AT_ONCE)) {
+            replicate(nextToStart++, 0);
+        }
+        onMajority.headMap(catalog.listedCount()).clear();
+        if (!proposing && onMajority.containsKey(catalog.listedCount())) {
+            proposeListing();
+        }
+    }
+
+    private void replicate(long number, int tries) {
+        if (stopped || number < catalog.listedCount()) {
+            return;
+        }
+        int writer = writer(tries);
+        long timeoutMs = Math.min(FIRST_TIMEOUT_MS * (tries + 1), LONGEST_TIMEOUT_MS);
+        context.shards()
+                .callReplica(writer, context.shard(), new WriteSegment(number), timeoutMs)
+                .thenCompose(segment -> spread(segment, writer, timeoutMs))
+                .whenComplete((segment, failure) -> {
+                    if (failure == null) {
+                        onMajority.put(number, segment);
+                        advance();
+                        return;
+                    }
+                    if ((tries + 1) % TRIES_PER_WARNING == 0) {
+                        LOG.warn("{} can't archive segment {}: {}", context.shard(), number, failure.toString());
+                    }
+                    context.loop().schedule(RETRY_MS, () -> replicate(number, tries + 1));
+                });
+    }
+
+    /** The leader writes, since its lookups then find the file in its page cache. If it fails, the others take turns. */
+    private int writer(int tries) {
+        List<Integer> serving = context.shards().servingNodes(context.shard());
+        List<Integer> able = context.voters().stream().filter(serving::contains).toList();
+        return tries == 0 || able.isEmpty()
+                ? context.node()
+                : able.get((able.indexOf(context.node()) + tries) % able.size());
+    }
+
+    /** Completes once a majority holds the files, and fails once every voter has answered without one. */
+    private CompletableFuture<ArchivedSegment> spread(ArchivedSegment segment, int writer, long timeoutMs) {
+        CompletableFuture<ArchivedSegment> majority = new CompletableFuture<>();
+        Set<Integer> holders = new HashSet<>();
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+        for (int node : context.voters()) {
+            CompletableFuture<?> holds = node == writer
+                    ? CompletableFuture.completedFuture(segment)
+                    : context.shards().callReplica(node, context.shard(), new CopySegment(segment, writer), timeoutMs);
+            answers.add(holds.thenRun(() -> {
+                holders.add(node);
+                List<Integer> voters = context.voters();
+                if (voters.stream().filter(holders::contains).count() > voters.size() / 2) {
+                    majority.complete(segment);
+                }
+            }));
+        }
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, failure) -> majority.completeExceptionally(
+                        failure == null ? new IllegalStateException("the voters changed") : failure));
+        return majority;
+    }
+
+    private void proposeListing() {
+        List<ArchivedSegment> ready = new ArrayList<>();
+        for (long number = catalog.listedCount(); onMajority.containsKey(number); number++) {
+            ready.add(onMajority.get(number));
+        }
+        proposing = true;
+        propose.apply(new Listing(ready))
+                .whenComplete((_, failure) -> context.loop().schedule(failure == null ? 0 : RETRY_MS, () -> {
+                    proposing = false;
+                    advance();
+                }));
+    }
+}

@@ -1,0 +1,6 @@
+package clickledger.core.clicks.archive;
+
+import java.util.List;
+
+/** The log entry that adds consecutive segments to the manifest. A majority of the voters holds their files. */
+public record Listing(List<ArchivedSegment> segments) {}

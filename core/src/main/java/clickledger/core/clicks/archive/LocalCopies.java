@@ -1,0 +1,211 @@
+package clickledger.core.clicks.archive;
+
+import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The archive files on this replica's disk. Which ones it has is not replicated and not checkpointed: the folder says.
+ * A file stays until the one that is listed for its segment is here, so one that this replica reported survives any restart.
+ */
+final class LocalCopies implements ArchivedRows {
+    private final ReplicaContext context;
+    private final ArchiveFormat format;
+    private final Catalog catalog;
+    private final LongFunction<RawSegment> rawSegments;
+
+    private final NavigableMap<Long, ArchivedSegment> held = new ConcurrentSkipListMap<>();
+
+    /** What this run wrote itself. It serves reads until the listed files are here, which it usually turns out to be. */
+    private final Map<Long, ArchivedSegment> written = new ConcurrentHashMap<>();
+
+    private final NavigableSet<Long> missing = new TreeSet<>();
+    private final Map<Long, Set<String>> looseFiles = new HashMap<>();
+    private final Map<Long, CompletableFuture<ArchivedSegment>> writing = new HashMap<>();
+    private final Map<ArchivedSegment, CompletableFuture<Done>> copying = new HashMap<>();
+    private final Map<Long, CompletableFuture<ArchivedSegment>> awaited = new HashMap<>();
+
+    LocalCopies(ReplicaContext context, ArchiveFormat format, Catalog catalog, LongFunction<RawSegment> rawSegments) {
+        this.context = context;
+        this.format = format;
+        this.catalog = catalog;
+        this.rawSegments = rawSegments;
+        for (String name : context.files().list()) {
+            ArchiveNames.segmentOf(name).ifPresent(number -> found(number, name));
+        }
+        catalog.recent().forEach(this::settle);
+    }
+
+    /** Decides whether a listed segment is held, and deletes the files that lost to the listed ones. */
+    void settle(ArchivedSegment listed) {
+        long number = listed.number();
+        List<String> wanted = names(listed);
+        Set<String> present = loose(number);
+        if (holdsListed(number) || present.containsAll(wanted)) {
+            held.put(number, listed);
+            written.remove(number);
+            missing.remove(number);
+            looseFiles.remove(number);
+            present.stream().filter(name -> !wanted.contains(name)).forEach(context.files()::delete);
+            CompletableFuture<ArchivedSegment> waiter = awaited.remove(number);
+            if (waiter != null) {
+                context.loop().execute(() -> waiter.complete(listed));
+            }
+        } else {
+            missing.add(number);
+        }
+    }
+
+    /** Completes once a rolled segment that is in no closed day is listed, and its listed files are here. */
+    CompletableFuture<ArchivedSegment> whenHeld(long number) {
+        ArchivedSegment listed = held.get(number);
+        return listed != null
+                ? CompletableFuture.completedFuture(listed)
+                : awaited.computeIfAbsent(number, _ -> new CompletableFuture<>());
+    }
+
+    /** Writes the files of a rolled segment that is not held. */
+    CompletableFuture<ArchivedSegment> write(long number) {
+        return shared(writing, number, () -> {
+            RawSegment rows = rawSegments.apply(number);
+            ArchivedSegment listed = catalog.listed(number);
+            return context.loop()
+                    .background(() -> writeUnlessOvertaken(rows, listed))
+                    .thenApply(this::wrote);
+        });
+    }
+
+    @Override
+    public void keep(RawSegment rows) {
+        wrote(format.write(
+                context.files(),
+                context.shard(),
+                rows,
+                catalog.listed(rows.info().number())));
+    }
+
+    private ArchivedSegment wrote(ArchivedSegment segment) {
+        if (!holdsListed(segment.number())) {
+            written.put(segment.number(), segment);
+        }
+        segment.files().forEach(file -> arrived(segment.number(), file.ref()));
+        return segment;
+    }
+
+    /** Another writer's files may be listed and copied meanwhile, and then the raw rows are let go. */
+    private ArchivedSegment writeUnlessOvertaken(RawSegment rows, @Nullable ArchivedSegment listed) {
+        long number = rows.info().number();
+        try {
+            return format.write(context.files(), context.shard(), rows, listed);
+        } catch (RuntimeException e) {
+            throw holdsListed(number) ? listedAlready(number) : e;
+        }
+    }
+
+    /** Copies even files that are here already, since nothing has checked an unlisted file after it was written. */
+    CompletableFuture<Done> copy(ArchivedSegment segment, int fromNode) {
+        if (holdsListed(segment.number())) {
+            return CompletableFuture.failedFuture(listedAlready(segment.number()));
+        }
+        return shared(copying, segment, () -> {
+            CompletableFuture<Done> all = CompletableFuture.completedFuture(Done.DONE);
+            for (ArchiveFile file : segment.files()) {
+                all = all.thenCompose(_ -> context.fetch(fromNode, file.ref())).thenApply(done -> {
+                    arrived(segment.number(), file.ref());
+                    return done;
+                });
+            }
+            return all;
+        });
+    }
+
+    /** The listed segments that are not held. */
+    NavigableSet<Long> missing() {
+        return missing;
+    }
+
+    void forgetClosedDays() {
+        held.headMap(catalog.days().endSegment()).clear();
+    }
+
+    @Override
+    public boolean holdsListed(long segment) {
+        return held.containsKey(segment) || segment < catalog.days().endSegment();
+    }
+
+    @Override
+    public boolean holds(long segment) {
+        return written.containsKey(segment) || holdsListed(segment);
+    }
+
+    @Override
+    public Reader open(long number) {
+        // A segment moves through these three places in this order.
+        ArchivedSegment segment = written.get(number);
+        if (segment == null) {
+            segment = held.get(number);
+        }
+        if (segment == null && number < catalog.days().endSegment()) {
+            segment = catalog.days().segment(number);
+        }
+        if (segment == null) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "archive segment " + number + " is not on this replica yet");
+        }
+        return format.open(context.files(), segment);
+    }
+
+    private void arrived(long number, FileRef file) {
+        found(number, file.name());
+        ArchivedSegment listed = catalog.listed(number);
+        if (listed != null) {
+            settle(listed);
+        }
+    }
+
+    private void found(long number, String name) {
+        if (number >= catalog.days().endSegment()) {
+            loose(number).add(name);
+        }
+    }
+
+    Refusal listedAlready(long number) {
+        return new Refusal(Refusal.Code.CONFLICT, context.shard() + " has listed segment " + number + " already");
+    }
+
+    private Set<String> loose(long number) {
+        return looseFiles.computeIfAbsent(number, _ -> new TreeSet<>());
+    }
+
+    private static List<String> names(ArchivedSegment segment) {
+        return segment.files().stream().map(file -> file.ref().name()).toList();
+    }
+
+    /** Joins the work that is under way for the key, or starts it. */
+    private static <K, T> CompletableFuture<T> shared(
+            Map<K, CompletableFuture<T>> running, K key, Supplier<CompletableFuture<T>> start) {
+        CompletableFuture<T> work = running.get(key);
+        if (work == null) {
+            CompletableFuture<T> started = start.get();
+            running.put(key, started);
+            started.whenComplete((_, _) -> running.remove(key));
+            return started;
+        }
+        return work;
+    }
+}

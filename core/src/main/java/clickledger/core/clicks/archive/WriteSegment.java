@@ -1,0 +1,6 @@
+package clickledger.core.clicks.archive;
+
+import clickledger.core.replica.Request;
+
+/** Asks a replica to write a rolled segment's files. They are on its disk when it answers. */
+public record WriteSegment(long number) implements Request<ArchivedSegment> {}

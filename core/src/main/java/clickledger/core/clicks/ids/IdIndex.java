@@ -1,0 +1,118 @@
+package clickledger.core.clicks.ids;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Verdict;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A click shard's attempts and verdicts, in segments, and the exact index of their ids. Call it on the loop, with
+ * stamps that never go back. Its answers depend on the calls alone, never on memory or on which files are written yet.
+ * It owns the files whose names start with {@code ids-}, and deletes them itself.
+ */
+public interface IdIndex extends AutoCloseable {
+    /** How long after its stamp {@link #history} still finds an attempt. */
+    long HISTORY_MS = 62 * BillingCalendar.DAY_MS;
+
+    /** Opens indexes. */
+    interface Factory {
+        /** Starts from an {@link IdCheckpoint#state}, or empty. */
+        IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state);
+
+        /**
+         * Writes lost files of a checkpoint again, byte for byte, from the archive. No index may be open on the store.
+         * It blocks, and skips the files that are not the index's and those that it has no source for.
+         */
+        void restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost);
+    }
+
+    /** What {@link #lookUp} found. It holds until the next call of the index. */
+    interface Lookup {
+        Repeats repeats();
+
+        /** What {@link #find} would say of the id once the attempts are stored. {@code filed} only saves reads. */
+        @Nullable
+        KnownClick clickOf(String clickId, @Nullable FiledClick filed);
+    }
+
+    /** The position that the next attempt or verdict gets. */
+    long nextPosition();
+
+    /** The number of the open segment. */
+    long openSegment();
+
+    /**
+     * Tells which attempts would be duplicates if they were stored next, with this stamp: the valid ones whose id had a
+     * valid attempt stamped at most the horizon earlier, inclusive. Earlier rows among them count. It stores nothing.
+     */
+    Lookup lookUp(AttemptRows attempts, long stampMs);
+
+    /**
+     * Stores the attempts in the open segment. It looks up nothing and reads no file.
+     *
+     * @param repeats what {@link #lookUp} gives for them now, on this replica or another
+     * @param parsed is given all the attempts, a run at a time, so that the caller need not parse them again
+     */
+    void appendAttempts(AttemptRows attempts, long stampMs, Repeats repeats, Consumer<AttemptColumns> parsed);
+
+    /** The reads of files that finding these ids would take, to be run off the loop. Null if there are none. */
+    @Nullable
+    Supplier<Map<String, FiledClick>> readAhead(List<String> clickIds);
+
+    void appendVerdict(Verdict verdict, long stampMs);
+
+    /** The id's click, if the id had a valid attempt stamped at most the horizon before {@code stampMs}. */
+    @Nullable
+    KnownClick find(String clickId, long stampMs);
+
+    /** How many attempts and verdicts the open segment holds. */
+    int openRows();
+
+    /** Whether the open segment has reached its bound in rows or bytes. Roll it before the next log entry. */
+    boolean openIsFull();
+
+    /**
+     * {@link #openIsFull} as release 0.1.0 judged it, by the size of rows in its own form. Call it after each entry that
+     * the release logged, so that a replay rolls its segments, and so closes its batches, where that did.
+     */
+    boolean openIsFullInFormat1(long stampMs);
+
+    /**
+     * Closes the open segment, which must not be empty. The next {@link #checkpoint} writes its files. If several
+     * segments are still unwritten, this call writes the oldest, which bounds their memory.
+     */
+    RawSegment roll();
+
+    /** A rolled segment that the archive doesn't hold yet: the way to get it back after a restart. */
+    RawSegment segment(long number);
+
+    /** Lets go of what is too old at this stamp. It is cheap: call it for every entry, ticks too. */
+    void expire(long stampMs);
+
+    /**
+     * Captures the index as it is now; the open segment must be empty. Run the result off the loop, while the index goes
+     * on: it writes the locators that are still unwritten, and takes their ids into the table. It may also be dropped without being run.
+     */
+    Callable<IdCheckpoint> checkpoint();
+
+    /** Deletes the files that only checkpoints before this one, which is now durable, had named. */
+    void checkpointSaved(IdCheckpoint checkpoint);
+
+    /** A view of everything stored so far, the open segment included. It is cheap to take. */
+    IdHistory history();
+
+    /** The memory that the table and the segments take now. */
+    long memoryBytes();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,20 @@
+package clickledger.core.clicks.ids;
+
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.Verdict;
+
+/** A rolled segment's attempts and verdicts as they arrived, with no trace of any decision. Safe for any thread. */
+public interface RawSegment {
+    /** Receives attempts in order, and verdicts in order; the two need not be interleaved. */
+    interface Visitor {
+        /** The cursor stands on the attempt, and is valid only during the call. */
+        void attempt(long position, long stampMs, AttemptRows row);
+
+        void verdict(long position, long stampMs, Verdict verdict);
+    }
+
+    SegmentInfo info();
+
+    /** Reads the whole segment, from memory or from its file. Call it off the loop, as often as needed. */
+    void scan(Visitor visitor);
+}

@@ -1,0 +1,17 @@
+package clickledger.core.clicks.ids;
+
+import java.util.List;
+
+/**
+ * Searches a click shard's rows in the order of their positions, up to but without {@code endPosition}. One call reads
+ * about a segment at most, and gives at most {@code limit} rows. It reads files, so use it off the loop.
+ */
+public interface RowSearch {
+    /** The search is complete once {@code nextPosition} is its end position. */
+    record Found<T>(List<T> rows, long nextPosition) {}
+
+    /** Finds clicks and duplicates, never invalid attempts. */
+    Found<StoredAttempt> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit);
+
+    Found<VerdictRow> verdicts(long fromPosition, long endPosition, int limit);
+}

@@ -1,0 +1,122 @@
+package clickledger.core.clicks.outbox;
+
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Carries one lane's batches to its ledger shard while this replica leads, one delivery at a time. A new leader starts
+ * from the logged position, and the ledger shard's answer tells it how much further its predecessor got.
+ *
+ * <p>The answer also names the ledger shard's next round. Batches wait for that, unless they are large or awaited.
+ */
+final class BatchSender {
+    private static final long TIMEOUT_MS = 5000;
+    private static final long RETRY_MS = 100;
+
+    /**
+     * A lane doesn't wait for the round once it holds its share of this much. More would make the next checkpoint larger,
+     * and the round a burst from all sources at once.
+     */
+    private static final long EARLY_BYTES_OF_ALL_LANES = 1152 << 10;
+
+    private static final long MIN_EARLY_BYTES = 8 << 10;
+    private static final long MAX_EARLY_BYTES = 384 << 10;
+
+    private final ReplicaContext context;
+    private final ShardId ledgerShard;
+    private final Lane lane;
+    private final long earlyBytes;
+    private boolean leading;
+    private boolean busy;
+    private long acknowledged;
+    private long roundMs = Long.MIN_VALUE;
+    private long awaitedBatch;
+
+    BatchSender(ReplicaContext context, ShardId ledgerShard, Lane lane) {
+        this.context = context;
+        this.ledgerShard = ledgerShard;
+        this.lane = lane;
+        earlyBytes =
+                Math.clamp(EARLY_BYTES_OF_ALL_LANES / context.spec().ledgerShards(), MIN_EARLY_BYTES, MAX_EARLY_BYTES);
+    }
+
+    void lead(boolean nowLeading) {
+        leading = nowLeading;
+        wake();
+    }
+
+    /** The last batch that the ledger shard is known to have committed. */
+    long acknowledged() {
+        return Math.max(acknowledged, lane.delivered());
+    }
+
+    boolean hasDeliveredMuch() {
+        return acknowledged > lane.delivered() && lane.bytes() >= earlyBytes;
+    }
+
+    /** Delivers up to this batch without waiting for a round. */
+    void hurry(long batch) {
+        awaitedBatch = batch;
+    }
+
+    void wake() {
+        if (leading && !busy && isDue()) {
+            busy = true;
+            context.loop().orStop(lane.after(acknowledged()).handle((batches, failure) -> {
+                if (failure == null) {
+                    deliver(batches);
+                } else if (Refusal.unwrap(failure) instanceof Refusal) {
+                    // The spill file was delivered and deleted during the read.
+                    retry();
+                } else {
+                    throw new CompletionException(Refusal.unwrap(failure));
+                }
+                return null;
+            }));
+        }
+    }
+
+    private boolean isDue() {
+        return context.loop().elapsedMs() >= roundMs
+                || awaitedBatch > acknowledged()
+                || lane.bytesAfter(acknowledged()) >= earlyBytes;
+    }
+
+    private void deliver(List<DeltaBatch> batches) {
+        if (batches.isEmpty()) {
+            busy = false;
+            return;
+        }
+        context.shards()
+                .callLeader(ledgerShard, new DeliverBatches(context.shard().index(), batches), TIMEOUT_MS)
+                .whenComplete((applied, failure) -> {
+                    if (failure != null || applied.number() <= acknowledged) {
+                        retry();
+                        return;
+                    }
+                    acknowledged = applied.number();
+                    busy = false;
+                    pause(applied.pauseMs());
+                    wake();
+                });
+    }
+
+    private void pause(long pauseMs) {
+        roundMs = context.loop().elapsedMs() + pauseMs;
+        if (pauseMs > 0) {
+            context.loop().schedule(pauseMs, this::wake);
+        }
+    }
+
+    private void retry() {
+        context.loop().schedule(RETRY_MS, () -> {
+            busy = false;
+            wake();
+        });
+    }
+}

@@ -1,0 +1,127 @@
+package clickledger.core.clicks.outbox;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps a click shard's closed batches until the log says that their ledger shard has them. Every replica keeps them
+ * and the leader delivers them. Each ledger shard has its own lane, so one that is away delays no other.
+ */
+public final class Outbox {
+    /** The outbox, for a checkpoint. */
+    public record State(List<Lane.State> lanes) {
+        public static State empty(int ledgerShards) {
+            return new State(Collections.nCopies(ledgerShards, Lane.State.EMPTY));
+        }
+
+        public List<Long> delivered() {
+            return lanes.stream().map(Lane.State::delivered).toList();
+        }
+
+        public List<FileRef> files() {
+            return lanes.stream().flatMap(lane -> lane.files().stream()).toList();
+        }
+    }
+
+    private final ReplicaContext context;
+    private final List<Lane> lanes = new ArrayList<>();
+    private final List<BatchSender> senders = new ArrayList<>();
+
+    private long throughMs;
+    private long heldUntilMs = Long.MIN_VALUE;
+
+    public Outbox(ReplicaContext context, State state) {
+        this.context = context;
+        throughMs = context.spec().createdAtMs();
+        for (int i = 0; i < state.lanes().size(); i++) {
+            lanes.add(new Lane(context, i, state.lanes().get(i)));
+            senders.add(new BatchSender(context, ShardId.ledger(i), lanes.get(i)));
+        }
+    }
+
+    /** Takes a closed batch: one part for each ledger shard. */
+    public void add(List<DeltaBatch> parts) {
+        DeltaBatch any = parts.getFirst();
+        boolean awaited = DeliverBatches.isAwaited(context.spec(), throughMs, any.throughMs());
+        throughMs = any.throughMs();
+        for (int i = 0; i < lanes.size(); i++) {
+            lanes.get(i).add(parts.get(i));
+            if (awaited) {
+                senders.get(i).hurry(any.number());
+            }
+            senders.get(i).wake();
+        }
+    }
+
+    public void lead(boolean leading) {
+        senders.forEach(sender -> sender.lead(leading));
+    }
+
+    /** How far each ledger shard is known to be, for the leader to log; nothing during a {@link #hold}. */
+    public long[] acknowledged() {
+        return context.loop().elapsedMs() < heldUntilMs
+                ? new long[0]
+                : senders.stream().mapToLong(BatchSender::acknowledged).toArray();
+    }
+
+    /** Whether to log {@link #acknowledged} before the next tick, since a checkpoint would write what the log doesn't say. */
+    public boolean holdsMuchThatIsDelivered() {
+        return senders.stream().anyMatch(BatchSender::hasDeliveredMuch);
+    }
+
+    public CompletableFuture<Done> hold(HoldBatches hold) {
+        return context.readBarrier().thenApply(done -> {
+            heldUntilMs = context.loop().elapsedMs() + hold.forMs();
+            return done;
+        });
+    }
+
+    /** Applies what a leader logged of {@link #acknowledged}. */
+    public void markDelivered(long[] numbers) {
+        for (int i = 0; i < numbers.length; i++) {
+            lanes.get(i).markDelivered(numbers[i]);
+        }
+    }
+
+    public long bytes() {
+        long bytes = 0;
+        for (Lane lane : lanes) {
+            bytes += lane.bytes();
+        }
+        return bytes;
+    }
+
+    /** The last batch that every ledger shard is known to have. */
+    public long deliveredToAll() {
+        return senders.stream().mapToLong(BatchSender::acknowledged).min().orElseThrow();
+    }
+
+    /** Writes what still waits of the batches up to {@code lastBatch}. One save at a time. */
+    public CompletableFuture<State> save(long lastBatch) {
+        List<CompletableFuture<Lane.State>> saves =
+                lanes.stream().map(lane -> lane.save(lastBatch)).toList();
+        return CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ ->
+                        new State(saves.stream().map(CompletableFuture::join).toList()));
+    }
+
+    /** Deletes the files that the latest save, now durable, doesn't name. */
+    public void deleteObsolete(State saved) {
+        Set<String> kept = saved.files().stream().map(FileRef::name).collect(Collectors.toSet());
+        for (String name : context.files().list()) {
+            if (name.startsWith(SpillFile.PREFIX) && !kept.contains(name)) {
+                context.files().delete(name);
+            }
+        }
+    }
+}

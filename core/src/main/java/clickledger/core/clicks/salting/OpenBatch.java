@@ -1,0 +1,120 @@
+package clickledger.core.clicks.salting;
+
+import clickledger.core.io.ByteWriter;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.DeltaRows;
+import clickledger.core.ledger.Sums;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Partitions;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The changes since the last batch closed, as one part for each ledger shard. A cold ad's change is a row of its own.
+ * A hot ad's is added to this shard's partial count, so its salt is the shard's range of click partitions. Either
+ * way the ledger adds what arrives, so an ad may turn hot or cold between any two clicks.
+ *
+ * <p>A part's size decides where a batch ends, so what is summed here is part of the log's format.
+ */
+public final class OpenBatch {
+    /** The rest of a part's limit is for the partial counts, which join it at the close. */
+    private static final int FULL_PART_BYTES = DeltaBatch.MAX_ROW_BYTES / 3;
+
+    private static final int SLOT_BITS = 12;
+
+    /** The sketch only tells operators the hot ads, and this many changes of each batch are enough for that. */
+    private static final int SAMPLED_CHANGES = 4096;
+
+    private final ClusterSpec.Salting salting;
+    private final HeavyHitters heavyHitters;
+    private final PartialCounts partials = new PartialCounts();
+    private final ByteWriter[] parts;
+
+    private final RecentSums recent;
+    private boolean format1;
+    private int changes;
+    private boolean full;
+    private long saltedChanges;
+    private long rows;
+
+    /** The two totals go on from a checkpoint's. */
+    public OpenBatch(ClusterSpec spec, HeavyHitters heavyHitters, long saltedChanges, long rows) {
+        this.heavyHitters = heavyHitters;
+        this.saltedChanges = saltedChanges;
+        this.rows = rows;
+        salting = spec.salting();
+        // Small segments, as in tests and simulations, get as few slots, so that sums are displaced there too.
+        int segmentBits = Integer.SIZE - Integer.numberOfLeadingZeros(spec.segmentRows());
+        recent = new RecentSums(Math.clamp(segmentBits - 3, 1, SLOT_BITS), this::appendRecent);
+        parts = new ByteWriter[spec.ledgerShards()];
+        for (int i = 0; i < parts.length; i++) {
+            parts[i] = new ByteWriter(64);
+        }
+    }
+
+    /** Says whether the changes that follow come from an entry of format 1, in which the sketch picks the hot ads. */
+    public void setFormat1(boolean format1) {
+        this.format1 = format1;
+    }
+
+    /** Adds one change. {@code kind} is one of {@link DeltaRows}'s. */
+    public void add(long advertiserId, long adId, int minute, int billingPeriod, int kind, long costMicros) {
+        boolean sampled = format1 || changes++ < SAMPLED_CHANGES;
+        boolean leads = sampled && heavyHitters.vote(advertiserId, adId) >= HeavyHitters.HOT_LEAD;
+        if (salting == ClusterSpec.Salting.HOT && !format1) {
+            recent.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
+        } else if (salting == ClusterSpec.Salting.ALL || (salting == ClusterSpec.Salting.HOT && leads)) {
+            partials.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
+            saltedChanges++;
+        } else {
+            append(advertiserId, adId, Sums.slice(minute, billingPeriod, kind), 1, costMicros);
+        }
+    }
+
+    /** Whether to close the batch now. A few thousand more changes would still fit. */
+    public boolean isFull() {
+        return full || partials.isFull() || recent.isFull();
+    }
+
+    /** Gives the parts, in the order of the ledger shards, and starts the next batch. */
+    public List<DeltaBatch> close(long number, long throughMs, long endPosition) {
+        recent.drain();
+        partials.drainTo(this::append);
+        List<DeltaBatch> closed = new ArrayList<>(parts.length);
+        for (ByteWriter part : parts) {
+            closed.add(new DeltaBatch(number, throughMs, endPosition, part.toArray()));
+            part.truncate(0);
+        }
+        full = false;
+        changes = 0;
+        return closed;
+    }
+
+    public long saltedChanges() {
+        return saltedChanges;
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    private void appendRecent(long advertiserId, long adId, long slice, long count, long costMicros) {
+        saltedChanges += count & ((1 - count) >> (Long.SIZE - 1));
+        append(advertiserId, adId, slice, count, costMicros);
+    }
+
+    private void append(long advertiserId, long adId, long slice, long count, long costMicros) {
+        ByteWriter part = parts[Partitions.shardOf(Partitions.ofAdvertiser(advertiserId), parts.length)];
+        DeltaRows.append(
+                part,
+                advertiserId,
+                adId,
+                Sums.minuteOf(slice),
+                Sums.periodOf(slice),
+                Sums.kindOf(slice),
+                count,
+                costMicros);
+        full |= part.size() >= FULL_PART_BYTES;
+        rows++;
+    }
+}

@@ -1,0 +1,62 @@
+package clickledger.core.clicks.verdicts;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.ReplicaContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map from click id to that id's encoded verdicts, larger than memory. It keeps a value for at least {@link
+ * #RETENTION_MS} after it was put. Every method is called on the replica's loop.
+ */
+public interface VerdictStore {
+    /** Longer than any rule looks back, so it doesn't matter when a replica drops an older value. */
+    long RETENTION_MS = 62 * 86_400_000L;
+
+    /** The {@code waitingSinceMs} of an id that has no waiting void. */
+    long NOT_WAITING = -1;
+
+    /** Opens a store from the state that {@link #flush} gave, or an empty one. */
+    interface Opener {
+        VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs);
+    }
+
+    /** What a checkpoint holds of the store. */
+    record Flushed(byte[] state, List<FileRef> files) {}
+
+    /** Reads on any thread. It gives each id's value as it was when the reader was made, or a later one. */
+    interface Reader {
+        byte @Nullable [] get(String clickId);
+    }
+
+    byte @Nullable [] get(String clickId);
+
+    Reader reader();
+
+    /**
+     * Replaces the id's value.
+     *
+     * @param waitedSinceMs the {@code waitingSinceMs} of the value that this one replaces
+     * @param waitingSinceMs the stamp of the id's latest waiting void
+     */
+    void put(String clickId, byte[] value, long stampMs, long waitedSinceMs, long waitingSinceMs);
+
+    /** Whether any void may be waiting at this stamp. If not, no click need ask {@link #mayBeWaiting}. */
+    boolean anyWaiting(long stampMs);
+
+    /** False only if no void waits for the packed id at {@code offset}. It reads no file. */
+    boolean mayBeWaiting(byte[] packed, int offset);
+
+    /** The size of what was put since the last freeze. */
+    long openBytes();
+
+    /** Marks the present content, at no cost, and names it for {@link #flush}. */
+    long freeze();
+
+    /** Writes the content that was frozen as {@code generation}. One flush at a time, in the order of the freezes. */
+    CompletableFuture<Flushed> flush(long generation, long stampMs);
+
+    /** Deletes the files that are neither in use nor named by the checkpoint that was just saved. */
+    void deleteObsolete(List<FileRef> checkpointFiles);
+}

@@ -1,0 +1,12 @@
+package clickledger.core.explain;
+
+import clickledger.core.replica.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the leader, linearizably, what happened to a click id. It fails with {@code NOT_FOUND} if the shard knows
+ * neither an attempt nor a verdict.
+ *
+ * @param eventTimeMs finds the click past the horizon, and chooses among several clicks with the id
+ */
+public record ReadStory(String clickId, @Nullable Long eventTimeMs) implements Request<ClickStory> {}

@@ -1,0 +1,128 @@
+package clickledger.core.explain;
+
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.model.Attempt;
+import clickledger.core.replica.Request;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches of the rows that a click shard stored in the last 62 days, archived or not, which its leader answers. Each
+ * does a bounded part of the work: ask again from {@code nextPosition} until that is {@code endPosition}. A filter that reaches further back is refused as {@code INVALID}.
+ */
+public final class Search {
+    private Search() {}
+
+    /** Asks where the log ends. */
+    public record ReadEnd() implements Request<End> {}
+
+    /** Every row from {@code position} on will be stamped {@code stampMs} or later. */
+    public record End(long position, long stampMs) {}
+
+    /** Clicks and duplicates, in the order of the log. */
+    public record SelectAttempts(ClickFilter filter, long fromPosition, long endPosition, int limit)
+            implements Request<Attempts> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    public record Attempts(List<StoredAttempt> attempts, long nextPosition) {}
+
+    /** Verdicts, duplicates too, in the order of the log; all, or those of one author. */
+    public record SelectVerdicts(@Nullable String author, long fromPosition, long endPosition, int limit)
+            implements Request<VerdictRows> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    public record VerdictRows(List<VerdictRow> verdicts, long nextPosition) {}
+
+    /** The {@link Burst#bucket} of each click. */
+    public record SelectBuckets(ClickFilter filter, long fromPosition, long endPosition) implements Request<Buckets> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    public record Buckets(int[] buckets, long nextPosition) {}
+
+    /**
+     * Sums clicks: by burst those in the sorted {@code buckets}, or without buckets all by minute.
+     *
+     * @param voidApart whether clicks that are void now are counted apart, or like any other
+     */
+    public record SumClicks(
+            ClickFilter filter, int @Nullable [] buckets, boolean voidApart, long fromPosition, long endPosition)
+            implements Request<ClickSums> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    public record ClickSums(List<ClickSum> sums, long nextPosition) {}
+
+    public record ClickSum(Burst burst, int clicks, long costMicros, int voidClicks) {
+        ClickSum plus(ClickSum other) {
+            return new ClickSum(
+                    burst, clicks + other.clicks, costMicros + other.costMicros, voidClicks + other.voidClicks);
+        }
+    }
+
+    /**
+     * The clicks of one source on one ad in one minute of event time.
+     *
+     * @param minute since 1970
+     */
+    public record Burst(@Nullable String source, long advertiserId, long adId, int minute) {
+        public static final long MINUTE_MS = 60_000;
+        public static final int BUCKETS = 1 << 24;
+
+        private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+        public static Burst of(Attempt click) {
+            return new Burst(click.source(), click.advertiserId(), click.adId(), minuteOf(click));
+        }
+
+        static Burst ofMinute(Attempt click) {
+            return new Burst(null, 0, 0, minuteOf(click));
+        }
+
+        /** A hash below {@link #BUCKETS}, the same on every node. */
+        public int bucket() {
+            long hash = ((Objects.hashCode(source) * SPREAD + advertiserId) * SPREAD + adId) * SPREAD + minute;
+            return (int) Math.unsignedMultiplyHigh(HashCommon.murmurHash3(hash), BUCKETS);
+        }
+
+        public long startMs() {
+            return minute * MINUTE_MS;
+        }
+
+        private static int minuteOf(Attempt click) {
+            return (int) (click.eventTimeMs() / MINUTE_MS);
+        }
+    }
+
+    /**
+     * The clicks that a filter matches.
+     *
+     * @param buckets if given, only clicks whose {@link Burst#bucket} is among these, which are sorted
+     */
+    public record SelectClicks(
+            ClickFilter filter, int @Nullable [] buckets, long fromPosition, long endPosition, int limit)
+            implements Request<Attempts> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package clickledger.core.explain;
+
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.Decision;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.RowSearch;
+import clickledger.core.clicks.ids.RowSearch.Found;
+import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.explain.Search.Attempts;
+import clickledger.core.explain.Search.Burst;
+import clickledger.core.explain.Search.ClickSum;
+import clickledger.core.explain.Search.ClickSums;
+import clickledger.core.explain.Search.VerdictRows;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the {@link Search} requests, off the loop. */
+public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
+    /** How many matching rows one request handles. So many costs can't overflow a sum. */
+    private static final int ROWS_A_STEP = 50_000;
+
+    /** Null if the request is not a search. */
+    @Nullable
+    public CompletableFuture<?> handle(Request<?> request) {
+        return switch (request) {
+            case Search.ReadEnd _ ->
+                context.readBarrier().thenApply(_ -> new Search.End(ids.nextPosition(), shard.stampMs()));
+            case Search.SelectAttempts select -> run(select.filter(), rows -> attempts(rows, select));
+            case Search.SelectClicks select -> run(select.filter(), rows -> clicks(rows, select));
+            case Search.SelectBuckets select -> run(select.filter(), rows -> buckets(rows, select));
+            case Search.SumClicks sum ->
+                afterBarrier(sum.filter(), () -> {
+                    Predicate<Attempt> isVoid = sum.voidApart() ? shard.voidTest() : _ -> false;
+                    return rows -> sums(rows, sum, isVoid);
+                });
+            case Search.SelectVerdicts select -> run(null, rows -> verdicts(rows, select));
+            default -> null;
+        };
+    }
+
+    private <T> CompletableFuture<T> run(@Nullable ClickFilter filter, Function<RowSearch, T> search) {
+        return afterBarrier(filter, () -> search);
+    }
+
+    /** Calls {@code prepare} on the loop, and the search that it gives off the loop. */
+    private <T> CompletableFuture<T> afterBarrier(
+            @Nullable ClickFilter filter, Supplier<Function<RowSearch, T>> prepare) {
+        return context.readBarrier().thenCompose(_ -> {
+            long oldestMs = shard.stampMs() - IdIndex.HISTORY_MS;
+            if (filter != null
+                    && oldestMs > context.spec().createdAtMs()
+                    && filter.fromEventMs() < oldestMs + ClickRules.MAX_AHEAD_MS) {
+                throw new Refusal(
+                        Refusal.Code.INVALID,
+                        "clicks can be searched back to " + Instant.ofEpochMilli(oldestMs + ClickRules.MAX_AHEAD_MS)
+                                + "; older ones are in the exports of their periods");
+            }
+            RowSearch rows = ids.history().search();
+            Function<RowSearch, T> search = prepare.get();
+            return context.loop().query(() -> search.apply(rows));
+        });
+    }
+
+    private static Attempts attempts(RowSearch rows, Search.SelectAttempts select) {
+        Found<StoredAttempt> found = rows.attempts(
+                select.filter(),
+                select.fromPosition(),
+                select.endPosition(),
+                Math.clamp(select.limit(), 1, ROWS_A_STEP));
+        return new Attempts(found.rows(), found.nextPosition());
+    }
+
+    private static Attempts clicks(RowSearch rows, Search.SelectClicks select) {
+        int[] wanted = select.buckets();
+        Found<StoredAttempt> found = rows.attempts(
+                select.filter(),
+                select.fromPosition(),
+                select.endPosition(),
+                wanted == null ? select.limit() : ROWS_A_STEP);
+        List<StoredAttempt> clicks = new ArrayList<>();
+        for (StoredAttempt row : found.rows()) {
+            if (clicks.size() == select.limit()) {
+                return new Attempts(clicks, row.position());
+            }
+            if (isClickIn(wanted, row)) {
+                clicks.add(row);
+            }
+        }
+        return new Attempts(clicks, found.nextPosition());
+    }
+
+    private static Search.Buckets buckets(RowSearch rows, Search.SelectBuckets select) {
+        Found<StoredAttempt> found =
+                rows.attempts(select.filter(), select.fromPosition(), select.endPosition(), ROWS_A_STEP);
+        return new Search.Buckets(
+                found.rows().stream()
+                        .filter(row -> isClickIn(null, row))
+                        .mapToInt(row -> Burst.of(row.attempt()).bucket())
+                        .toArray(),
+                found.nextPosition());
+    }
+
+    private static boolean isClickIn(int @Nullable [] buckets, StoredAttempt row) {
+        return row.decision() == Decision.CLICK
+                && (buckets == null
+                        || Arrays.binarySearch(buckets, Burst.of(row.attempt()).bucket()) >= 0);
+    }
+
+    private static ClickSums sums(RowSearch rows, Search.SumClicks sum, Predicate<Attempt> isVoid) {
+        Found<StoredAttempt> found = rows.attempts(sum.filter(), sum.fromPosition(), sum.endPosition(), ROWS_A_STEP);
+        Map<Burst, ClickSum> sums = new LinkedHashMap<>();
+        for (StoredAttempt row : found.rows()) {
+            if (isClickIn(sum.buckets(), row)) {
+                Burst burst = sum.buckets() != null ? Burst.of(row.attempt()) : Burst.ofMinute(row.attempt());
+                ClickSum one = isVoid.test(row.attempt())
+                        ? new ClickSum(burst, 0, 0, 1)
+                        : new ClickSum(burst, 1, row.attempt().costMicros(), 0);
+                sums.merge(burst, one, ClickSum::plus);
+            }
+        }
+        return new ClickSums(List.copyOf(sums.values()), found.nextPosition());
+    }
+
+    private static VerdictRows verdicts(RowSearch rows, Search.SelectVerdicts select) {
+        Found<VerdictRow> found =
+                rows.verdicts(select.fromPosition(), select.endPosition(), Math.clamp(select.limit(), 1, ROWS_A_STEP));
+        return new VerdictRows(
+                found.rows().stream()
+                        .filter(row -> select.author() == null
+                                || select.author().equals(row.verdict().author()))
+                        .toList(),
+                found.nextPosition());
+    }
+}

@@ -1,0 +1,106 @@
+package clickledger.core.fraud;
+
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.explain.Search;
+import clickledger.core.explain.Search.ClickSum;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All click shards at once, for one piece of work.
+ *
+ * @param requireWanted throws once that work is no longer wanted, which ends a long scan
+ */
+record ClickLogs(ReplicaContext context, Runnable requireWanted) {
+    private static final long TIMEOUT_MS = 10_000;
+
+    <R> CompletableFuture<List<R>> each(IntFunction<CompletableFuture<R>> step) {
+        return Futures.each(context.spec().shards(ShardId.Kind.CLICK), shard -> step.apply(shard.index()));
+    }
+
+    <R> CompletableFuture<R> ask(int shard, Request<R> request) {
+        requireWanted.run();
+        return context.shards()
+                .callLeader(ShardId.click(shard), request, TIMEOUT_MS)
+                .exceptionally(failure -> {
+                    Refusal refusal = Refusal.of(failure);
+                    throw new Refusal(refusal.code(), ShardId.click(shard) + ": " + refusal.getMessage());
+                });
+    }
+
+    CompletableFuture<List<Search.End>> ends() {
+        return each(shard -> ask(shard, new Search.ReadEnd()));
+    }
+
+    static List<Long> positions(List<Search.End> ends) {
+        return ends.stream().map(Search.End::position).toList();
+    }
+
+    List<Long> starts() {
+        return Collections.nCopies(context.spec().clickShards(), 0L);
+    }
+
+    /** Gives the bucket of each click between two positions of each shard. */
+    CompletableFuture<?> buckets(ClickFilter filter, List<Long> from, List<Long> end, IntConsumer into) {
+        return each(shard -> walk(
+                from.get(shard),
+                end.get(shard),
+                at -> ask(shard, new Search.SelectBuckets(filter, at, end.get(shard)))
+                        .thenApply(part -> {
+                            Arrays.stream(part.buckets()).forEach(into);
+                            return part.nextPosition();
+                        })));
+    }
+
+    /** Gives partial sums as {@link Search.SumClicks} does, of void clicks too. A key may come many times. */
+    CompletableFuture<?> sum(
+            ClickFilter filter, int @Nullable [] buckets, List<Long> from, List<Long> end, Consumer<ClickSum> into) {
+        return sum(filter, buckets, false, from, end, into);
+    }
+
+    /** The same from the start of the logs, with the clicks that are void now counted apart. */
+    CompletableFuture<?> sumWithVoidApart(
+            ClickFilter filter, int @Nullable [] buckets, List<Long> end, Consumer<ClickSum> into) {
+        return sum(filter, buckets, true, starts(), end, into);
+    }
+
+    private CompletableFuture<?> sum(
+            ClickFilter filter,
+            int @Nullable [] buckets,
+            boolean voidApart,
+            List<Long> from,
+            List<Long> end,
+            Consumer<ClickSum> into) {
+        if (buckets != null && buckets.length == 0) {
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        return each(shard -> walk(
+                from.get(shard),
+                end.get(shard),
+                at -> ask(shard, new Search.SumClicks(filter, buckets, voidApart, at, end.get(shard)))
+                        .thenApply(part -> {
+                            part.sums().forEach(into);
+                            return part.nextPosition();
+                        })));
+    }
+
+    /** Repeats a step, which gives the next position, up to the end. */
+    static CompletableFuture<Done> walk(long from, long end, LongFunction<CompletableFuture<Long>> step) {
+        return from >= end
+                ? CompletableFuture.completedFuture(Done.DONE)
+                : step.apply(from).thenCompose(next -> walk(next, end, step));
+    }
+}

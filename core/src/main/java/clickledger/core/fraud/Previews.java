@@ -1,0 +1,76 @@
+package clickledger.core.fraud;
+
+import clickledger.core.explain.Search.ClickSum;
+import clickledger.core.fraud.RuleRequests.PeriodShare;
+import clickledger.core.fraud.RuleRequests.Touched;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Works out what rules would void, a few at a time. */
+final class Previews {
+    private static final int MAX_RUNNING = 2;
+
+    /** A preview gives up a little before its caller does, so that the caller hears why. */
+    private static final long TIME_MS = RuleRequests.PREVIEW_TIMEOUT_MS - 15_000;
+
+    private final ReplicaContext context;
+    private int running;
+
+    Previews(ReplicaContext context) {
+        this.context = context;
+    }
+
+    CompletableFuture<Touched> of(RuleTerms terms) {
+        if (running == MAX_RUNNING) {
+            throw new Refusal(Refusal.Code.OVERLOADED, MAX_RUNNING + " previews are running already");
+        }
+        long deadlineMs = context.loop().elapsedMs() + TIME_MS;
+        ClickLogs logs = new ClickLogs(context, () -> {
+            if (context.loop().elapsedMs() > deadlineMs) {
+                throw new Refusal(Refusal.Code.INVALID, "the preview takes too long; ask for a shorter time");
+            }
+        });
+        CompletableFuture<Touched> touched =
+                logs.ends().thenCompose(ends -> sum(terms, logs, ClickLogs.positions(ends)));
+        running++;
+        return touched.whenComplete((_, _) -> running--);
+    }
+
+    private CompletableFuture<Touched> sum(RuleTerms terms, ClickLogs logs, List<Long> end) {
+        SortedMap<Integer, PeriodShare> periods = new TreeMap<>();
+        Integer limit = terms.maxClicksPerMinute();
+        CompletableFuture<?> summed = limit == null
+                ? logs.sumWithVoidApart(terms.filter(), null, end, sum -> add(periods, sum))
+                : new BurstCounter(logs, limit)
+                        .offenders(terms.filter(), logs.starts(), end)
+                        .thenApply(Map::keySet)
+                        .thenCompose(bursts -> logs.sumWithVoidApart(
+                                BurstCounter.narrow(terms.filter(), bursts),
+                                BurstCounter.bucketsOf(bursts),
+                                end,
+                                sum -> {
+                                    if (bursts.contains(sum.burst())) {
+                                        add(periods, sum);
+                                    }
+                                }));
+        return summed.thenApply(_ -> new Touched(List.copyOf(periods.values())));
+    }
+
+    private void add(SortedMap<Integer, PeriodShare> periods, ClickSum sum) {
+        int period = context.spec().calendar().periodOf(sum.burst().startMs());
+        periods.merge(
+                period,
+                new PeriodShare(period, sum.clicks(), BigInteger.valueOf(sum.costMicros()), sum.voidClicks()),
+                (one, other) -> new PeriodShare(
+                        period,
+                        one.clicks() + other.clicks(),
+                        one.costMicros().add(other.costMicros()),
+                        one.alreadyVoid() + other.alreadyVoid()));
+    }
+}

@@ -1,0 +1,38 @@
+package clickledger.core.fraud;
+
+import clickledger.core.replica.Request;
+import java.math.BigInteger;
+import java.util.List;
+
+/** What the control shard's leader answers about fraud rules. */
+public final class RuleRequests {
+    /** How long a preview may take before it is given up. */
+    public static final long PREVIEW_TIMEOUT_MS = 120_000;
+
+    private RuleRequests() {}
+
+    /**
+     * A repeat with the same {@code key} gives the rule that the first made. So does one with the same terms by the same
+     * caller, unless that rule has failed or was retracted: a client can't know whether its first try took effect.
+     */
+    public record Create(String key, RuleTerms terms, String by) implements Request<Rule> {}
+
+    /** Stops the rule, and withdraws every void that it gave. */
+    public record Retract(long id, String by) implements Request<Rule> {}
+
+    public record GetRule(long id) implements Request<Rule> {}
+
+    /** Newest first. */
+    public record ListRules(long belowId, int limit) implements Request<Rules> {}
+
+    public record Rules(List<Rule> rules) {}
+
+    /** What a rule would void of the clicks stored so far. It changes nothing. */
+    public record Preview(RuleTerms terms) implements Request<Touched> {}
+
+    /** By service period, oldest first. */
+    public record Touched(List<PeriodShare> periods) {}
+
+    /** The matching clicks that are void already count only in {@code alreadyVoid}, since they would change no figure. */
+    public record PeriodShare(int period, long clicks, BigInteger costMicros, long alreadyVoid) {}
+}

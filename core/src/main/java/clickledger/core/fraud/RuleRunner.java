@@ -1,0 +1,219 @@
+package clickledger.core.fraud;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.ids.IdHistory.ClickKey;
+import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.explain.Search;
+import clickledger.core.fraud.Rule.Outcome;
+import clickledger.core.fraud.Rule.State;
+import clickledger.core.fraud.RuleTable.Stepped;
+import clickledger.core.fraud.RuleTable.Stored;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Loop;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one rule forward on the control shard's leader, a step at a time: store the logged voids, find more clicks, log
+ * them. After any failure it goes on from what is logged. A void's id follows from its rule and its click, so one that
+ * is sent again is a duplicate.
+ */
+final class RuleRunner {
+    private static final long WATCH_INTERVAL_MS = 1000;
+    private static final long RETRY_MS = 1000;
+
+    /** How much of a sweep that finds nothing may be lost with the leader. */
+    private static final long LOG_INTERVAL_MS = 30_000;
+
+    private static final int VERDICTS_A_STEP = 5000;
+
+    private final Loop loop;
+    private final RuleTable table;
+    private final long id;
+    private final ClickLogs logs;
+    private @Nullable Sweep sweep;
+    private @Nullable Long checkedThroughMs;
+    private @Nullable String problem;
+    private long loggedAtMs;
+    private boolean stopped;
+
+    private RuleRunner(ReplicaContext context, RuleTable table, long id) {
+        this.loop = context.loop();
+        this.table = table;
+        this.id = id;
+        this.logs = new ClickLogs(context, () -> {
+            if (stopped) {
+                throw new Refusal(Refusal.Code.NOT_LEADER, "the rule is no longer run here");
+            }
+        });
+    }
+
+    static RuleRunner start(ReplicaContext context, RuleTable table, long id) {
+        RuleRunner runner = new RuleRunner(context, table, id);
+        context.loop().execute(runner::run);
+        return runner;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    Rule describe(Rule logged) {
+        Outcome outcome = logged.outcome();
+        return logged.with(new Outcome(
+                outcome.state(),
+                outcome.voidedClicks(),
+                outcome.voidedCostMicros(),
+                checkedThroughMs == null ? outcome.checkedThroughMs() : checkedThroughMs,
+                problem));
+    }
+
+    private void run() {
+        if (stopped) {
+            return;
+        }
+        Stored stored = table.stored(id);
+        sendOutbox(stored)
+                .thenCompose(_ -> stored.rule().isVoiding() ? findMore(stored) : retract(stored))
+                .whenComplete((pauseMs, failure) -> {
+                    problem = failure == null ? null : Refusal.of(failure).getMessage();
+                    if (failure != null) {
+                        sweep = null;
+                    }
+                    loop.schedule(failure == null ? pauseMs : RETRY_MS, this::run);
+                });
+    }
+
+    private CompletableFuture<?> sendOutbox(Stored stored) {
+        Rule rule = stored.rule();
+        List<List<ClickKey>> outbox = stored.work().outbox();
+        String reason = rule.terms().reason();
+        return logs.each(shard -> store(
+                shard,
+                outbox.isEmpty()
+                        ? List.of()
+                        : outbox.get(shard).stream()
+                                .map(click -> new Verdict(
+                                        // The event time tells apart two clicks that had one id, days apart.
+                                        "rule-" + id + "-" + click.eventTimeMs(),
+                                        click.clickId(),
+                                        Verdict.Action.VOID,
+                                        reason,
+                                        click.eventTimeMs(),
+                                        rule.author()))
+                                .toList()));
+    }
+
+    /** Gives how long to pause before the next step. */
+    private CompletableFuture<Long> findMore(Stored stored) {
+        Sweep running = sweep == null
+                ? new Sweep(logs, stored.rule().terms(), stored.work().pass())
+                : sweep;
+        sweep = running;
+        return running.step()
+                .thenCompose(clicks -> record(stored, running.pass(), clicks))
+                .exceptionallyCompose(failure -> {
+                    Refusal refusal = Refusal.of(failure);
+                    if (refusal.code() != Refusal.Code.INVALID) {
+                        throw refusal;
+                    }
+                    return finish(stored, State.FAILED, refusal.getMessage());
+                });
+    }
+
+    private CompletableFuture<Long> record(Stored stored, Pass pass, List<List<Attempt>> clicks) {
+        List<Attempt> all = clicks.stream().flatMap(List::stream).toList();
+        Outcome before = describe(stored.rule()).outcome();
+        // A pass counts as checked only in the step after its last find, when its voids are stored.
+        boolean checked = pass.isComplete() && all.isEmpty();
+        boolean over = pass.endMs() - ClickRules.MAX_AGE_MS
+                >= stored.rule().terms().filter().toEventMs();
+        Outcome outcome = new Outcome(
+                !checked ? before.state() : over ? State.DONE : State.WATCHING,
+                before.voidedClicks() + all.size(),
+                before.voidedCostMicros()
+                        .add(BigInteger.valueOf(
+                                all.stream().mapToLong(Attempt::costMicros).sum())),
+                checked ? Long.valueOf(pass.endMs()) : before.checkedThroughMs(),
+                null);
+        checkedThroughMs = outcome.checkedThroughMs();
+        long pauseMs = checked ? WATCH_INTERVAL_MS : 0;
+        Work work = stored.work();
+        if (all.isEmpty()
+                && work.outbox().isEmpty()
+                && outcome.state() == before.state()
+                && loop.elapsedMs() - loggedAtMs < LOG_INTERVAL_MS) {
+            return completedFuture(pauseMs);
+        }
+        loggedAtMs = loop.elapsedMs();
+        List<List<ClickKey>> outbox = all.isEmpty()
+                ? List.of()
+                : clicks.stream().map(RuleRunner::keys).toList();
+        List<Long> voidsFrom = work.voidsFrom().isEmpty() && !all.isEmpty() ? pass.end() : work.voidsFrom();
+        return table.propose(new Stepped(id, outcome, new Work(work.step() + 1, pass, voidsFrom, outbox)))
+                .thenApply(_ -> pauseMs);
+    }
+
+    /** The outbox is stored by now, so the logs hold every void that the rule will ever have. */
+    private CompletableFuture<Long> retract(Stored stored) {
+        List<Long> voidsFrom = stored.work().voidsFrom();
+        CompletableFuture<?> retracted = voidsFrom.isEmpty()
+                ? completedFuture(Done.DONE)
+                : logs.ends()
+                        .thenCompose(ends -> logs.each(shard -> retract(
+                                stored.rule(),
+                                shard,
+                                voidsFrom.get(shard),
+                                ends.get(shard).position())));
+        return retracted.thenCompose(_ -> finish(stored, State.RETRACTED, null));
+    }
+
+    private CompletableFuture<Done> retract(Rule rule, int shard, long fromPosition, long endPosition) {
+        return ClickLogs.walk(
+                fromPosition,
+                endPosition,
+                at -> logs.ask(shard, new Search.SelectVerdicts(rule.author(), at, endPosition, VERDICTS_A_STEP))
+                        .thenCompose(found ->
+                                store(shard, retractions(found.verdicts())).thenApply(_ -> found.nextPosition())));
+    }
+
+    private static List<Verdict> retractions(List<VerdictRow> rows) {
+        return rows.stream()
+                .map(VerdictRow::verdict)
+                .filter(given -> given.action() == Verdict.Action.VOID)
+                .map(given -> new Verdict(
+                        given.verdictId(), given.clickId(), Verdict.Action.RETRACT, null, null, given.author()))
+                .toList();
+    }
+
+    private CompletableFuture<Long> finish(Stored stored, State state, @Nullable String why) {
+        Work work = stored.work();
+        Outcome outcome = describe(stored.rule()).outcome().in(state, why);
+        return table.propose(
+                        new Stepped(id, outcome, new Work(work.step() + 1, work.pass(), work.voidsFrom(), List.of())))
+                .thenApply(_ -> 0L);
+    }
+
+    private CompletableFuture<Done> store(int shard, List<Verdict> verdicts) {
+        CompletableFuture<Done> done = completedFuture(Done.DONE);
+        return verdicts.isEmpty()
+                ? done
+                : done.thenCompose(_ -> logs.ask(shard, new StoreVerdicts(verdicts)))
+                        .thenApply(_ -> Done.DONE);
+    }
+
+    private static List<ClickKey> keys(List<Attempt> clicks) {
+        return clicks.stream()
+                .map(click -> new ClickKey(click.clickId(), click.eventTimeMs()))
+                .toList();
+    }
+}

@@ -1,0 +1,213 @@
+package clickledger.core.fraud;
+
+import clickledger.core.fraud.Rule.Outcome;
+import clickledger.core.fraud.Rule.State;
+import clickledger.core.io.Wire;
+import clickledger.core.replica.Concern;
+import clickledger.core.replica.ControlContext;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.time.ClusterClock;
+import clickledger.core.tokens.Token.Act;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The control shard's fraud rules. On the leader, a {@link RuleRunner} works on each that is unfinished. */
+public final class RuleTable implements Concern {
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+    sealed interface Entry {}
+
+    record Created(String key, RuleTerms terms, Act act) implements Entry {}
+
+    record Retracted(long id, Act act) implements Entry {}
+
+    /** Takes effect only if {@code work} is the rule's next step. */
+    record Stepped(long id, Outcome outcome, Work work) implements Entry {}
+
+    record Stored(String key, Rule rule, Work work) {}
+
+    private record Saved(List<Stored> rules) {}
+
+    private static final int MAX_RULES = 100_000;
+
+    /** Each reads every new click, and each with a limit keeps counts in the leader's memory. */
+    private static final int MAX_VOIDING = 32;
+
+    private static final int MAX_VOIDING_WITH_LIMIT = 4;
+
+    private final ControlContext control;
+    private final ClusterClock clock;
+    private final Previews previews;
+    private final List<Stored> rules = new ArrayList<>();
+    private final SortedMap<Long, RuleRunner> runners = new TreeMap<>();
+    private boolean leading;
+
+    public RuleTable(ControlContext control, byte @Nullable [] saved, ClusterClock clock) {
+        this.control = control;
+        this.clock = clock;
+        this.previews = new Previews(control.replica());
+        if (saved != null) {
+            rules.addAll(Wire.decode(saved, Saved.class).rules());
+        }
+    }
+
+    @Override
+    public Object apply(byte[] entry) {
+        try {
+            return switch (Wire.decode(entry, Entry.class)) {
+                case Created created -> create(created);
+                case Retracted retracted -> retract(retracted);
+                case Stepped stepped -> step(stepped);
+            };
+        } catch (Refusal refusal) {
+            return refusal;
+        }
+    }
+
+    @Override
+    public byte[] state() {
+        return Wire.encode(new Saved(rules));
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> handle(Request<?> request) {
+        return switch (request) {
+            case RuleRequests.Create create ->
+                log(nowMs -> {
+                    create.terms().requireWithinReach(nowMs);
+                    return new Created(create.key(), create.terms(), new Act(nowMs, create.by()));
+                });
+            case RuleRequests.Retract retract ->
+                log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by())));
+            case RuleRequests.GetRule(long id) -> control.read(() -> shown(stored(id)));
+            case RuleRequests.ListRules list -> control.read(() -> list(list));
+            case RuleRequests.Preview(RuleTerms terms) ->
+                control.read(clock::nowMsOrRefuse).thenCompose(nowMs -> {
+                    terms.requireWithinReach(nowMs);
+                    return previews.of(terms);
+                });
+            default -> null;
+        };
+    }
+
+    @Override
+    public void leadershipChanged(boolean nowLeading) {
+        leading = nowLeading;
+        runners.values().forEach(RuleRunner::stop);
+        runners.clear();
+        rules.forEach(stored -> runIfUnfinished(stored.rule()));
+    }
+
+    Stored stored(long id) {
+        if (id < 1 || id > rules.size()) {
+            throw new Refusal(Refusal.Code.NOT_FOUND, "there is no rule " + id);
+        }
+        return rules.get((int) id - 1);
+    }
+
+    CompletableFuture<Rule> propose(Entry entry) {
+        return control.propose(entry).thenApply(result -> {
+            if (result instanceof Refusal refusal) {
+                throw refusal;
+            }
+            return (Rule) result;
+        });
+    }
+
+    private CompletableFuture<Rule> log(LongFunction<Entry> entryAt) {
+        return control.read(() -> entryAt.apply(clock.nowMsOrRefuse())).thenCompose(this::propose);
+    }
+
+    private Rule create(Created entry) {
+        for (Stored known : rules) {
+            if (known.key().equals(entry.key()) || repeats(entry, known.rule())) {
+                return known.rule();
+            }
+        }
+        List<Rule> voiding =
+                rules.stream().map(Stored::rule).filter(Rule::isVoiding).toList();
+        long withLimit = voiding.stream()
+                .filter(rule -> rule.terms().maxClicksPerMinute() != null)
+                .count();
+        if (rules.size() == MAX_RULES
+                || voiding.size() == MAX_VOIDING
+                || (entry.terms().maxClicksPerMinute() != null && withLimit == MAX_VOIDING_WITH_LIMIT)) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "a cluster holds " + MAX_RULES + " rules, of which " + MAX_VOIDING
+                            + " may be applying or watching, " + MAX_VOIDING_WITH_LIMIT
+                            + " of them with max_clicks_per_minute");
+        }
+        Rule rule = new Rule(rules.size() + 1L, entry.terms(), entry.act(), null, Outcome.NEW);
+        Pass pass = Pass.beforeFirst(control.replica().spec().clickShards());
+        rules.add(new Stored(entry.key(), rule, new Work(0, pass, List.of(), List.of())));
+        runIfUnfinished(rule);
+        return rule;
+    }
+
+    private static boolean repeats(Created entry, Rule rule) {
+        return rule.terms().equals(entry.terms())
+                && rule.created().by().equals(entry.act().by())
+                && rule.retracted() == null
+                && rule.outcome().state() != State.FAILED;
+    }
+
+    private Rule retract(Retracted entry) {
+        Stored stored = stored(entry.id());
+        Rule rule = stored.rule();
+        if (rule.retracted() != null) {
+            return rule;
+        }
+        if (entry.act().atMs() - rule.created().atMs() > RuleTerms.REACH_MS) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT, "rule " + rule.id() + " is over 59 days old, and its voids are final");
+        }
+        Outcome retracting = rule.outcome().in(State.RETRACTING, null);
+        return replace(
+                new Rule(rule.id(), rule.terms(), rule.created(), entry.act(), retracting),
+                stored.work().next());
+    }
+
+    private Rule step(Stepped entry) {
+        Stored stored = stored(entry.id());
+        if (entry.work().step() != stored.work().step() + 1) {
+            throw new Refusal(Refusal.Code.CONFLICT, "the rule has changed meanwhile");
+        }
+        return replace(stored.rule().with(entry.outcome()), entry.work());
+    }
+
+    private Rule replace(Rule rule, Work work) {
+        rules.set((int) rule.id() - 1, new Stored(stored(rule.id()).key(), rule, work));
+        runIfUnfinished(rule);
+        return rule;
+    }
+
+    private void runIfUnfinished(Rule rule) {
+        boolean unfinished = rule.isVoiding() || rule.outcome().state() == State.RETRACTING;
+        if (!unfinished && runners.containsKey(rule.id())) {
+            runners.remove(rule.id()).stop();
+        } else if (unfinished && leading) {
+            runners.computeIfAbsent(rule.id(), id -> RuleRunner.start(control.replica(), this, id));
+        }
+    }
+
+    private RuleRequests.Rules list(RuleRequests.ListRules request) {
+        List<Stored> older = rules.subList(0, Math.clamp(request.belowId() - 1, 0, rules.size()));
+        return new RuleRequests.Rules(older.reversed().stream()
+                .limit(request.limit())
+                .map(this::shown)
+                .toList());
+    }
+
+    /** A runner knows more than it has logged: how far it has found nothing, and what holds it up. */
+    private Rule shown(Stored stored) {
+        RuleRunner runner = runners.get(stored.rule().id());
+        return runner == null ? stored.rule() : runner.describe(stored.rule());
+    }
+}

@@ -1,0 +1,123 @@
+package clickledger.core.fraud;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.explain.Search;
+import clickledger.core.explain.Search.Burst;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds one rule's clicks, each exactly once, pass after pass. What it finds follows from the {@link Pass} and the click
+ * shards' logs alone, so a new leader builds another from the logged pass and finds the very rest.
+ */
+final class Sweep {
+    /** With the longest ids and reason, their voids still fit one request. */
+    private static final int CLICKS_A_STEP = 10_000;
+
+    /** A void reaches 60 days back, and is sent within the hour. */
+    private static final long VOID_REACH_MS = 60 * ClickRules.MAX_AGE_MS - 3_600_000;
+
+    private final ClickLogs logs;
+    private final RuleTerms terms;
+
+    /** The bursts over the limit that have clicks in this pass, and whether they have earlier clicks left to void. */
+    private Map<Burst, Boolean> offenders = Map.of();
+
+    /** It can't forget, so it is replaced once a day of what it has counted no longer matters. */
+    private @Nullable BurstCounter counter;
+
+    private long counterFromMs;
+    private boolean prepared;
+    private Pass pass;
+    private ClickFilter filter;
+    private int @Nullable [] buckets;
+
+    Sweep(ClickLogs logs, RuleTerms terms, Pass pass) {
+        this.logs = logs;
+        this.terms = terms;
+        this.pass = pass;
+        this.filter = terms.filter();
+    }
+
+    Pass pass() {
+        return pass;
+    }
+
+    /** Moves the pass on, or starts the next, and gives each shard's clicks that it found on the way. */
+    CompletableFuture<List<List<Attempt>>> step() {
+        CompletableFuture<?> ready = pass.isComplete() ? beginPass() : prepared ? completedFuture(pass) : prepare();
+        return ready.thenCompose(_ -> logs.each(this::select)).thenApply(found -> {
+            List<List<Attempt>> clicks = IntStream.range(0, found.size())
+                    .mapToObj(shard -> found.get(shard).attempts().stream()
+                            .filter(click -> isWanted(click, pass.from().get(shard)))
+                            .map(StoredAttempt::attempt)
+                            .toList())
+                    .toList();
+            pass = pass.movedTo(
+                    found.stream().map(Search.Attempts::nextPosition).toList());
+            return clicks;
+        });
+    }
+
+    private CompletableFuture<?> beginPass() {
+        return logs.ends()
+                .thenCompose(ends -> {
+                    long endMs =
+                            ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
+                    pass = new Pass(pass.end(), pass.end(), ClickLogs.positions(ends), pass.endMs(), endMs);
+                    return prepare();
+                })
+                .thenRun(() -> {
+                    if (offenders.containsValue(true)) {
+                        pass = pass.movedTo(logs.starts());
+                    }
+                });
+    }
+
+    private CompletableFuture<?> prepare() {
+        // A click that arrives in this pass is at most a day older than its start. Bursts count whole or not at all.
+        long oldestMs =
+                ClickRules.windowStartMs(Math.max(pass.fromMs() - ClickRules.MAX_AGE_MS, pass.endMs() - VOID_REACH_MS));
+        prepared = true;
+        filter = terms.filter().within(oldestMs, Long.MAX_VALUE);
+        Integer limit = terms.maxClicksPerMinute();
+        if (limit == null) {
+            return completedFuture(pass);
+        }
+        if (counter == null || filter.fromEventMs() - counterFromMs >= ClickRules.MAX_AGE_MS) {
+            counter = new BurstCounter(logs, limit);
+            counterFromMs = filter.fromEventMs();
+        }
+        return counter.offenders(filter, pass.from(), pass.end()).thenAccept(found -> {
+            offenders = found;
+            buckets = BurstCounter.bucketsOf(found.keySet());
+            filter = BurstCounter.narrow(filter, found.keySet());
+        });
+    }
+
+    private CompletableFuture<Search.Attempts> select(int shard) {
+        long at = pass.at().get(shard);
+        long end = pass.end().get(shard);
+        if (at == end || (buckets != null && buckets.length == 0)) {
+            return completedFuture(new Search.Attempts(List.of(), end));
+        }
+        int limit = Math.ceilDiv(CLICKS_A_STEP, pass.at().size());
+        return logs.ask(shard, new Search.SelectClicks(filter, buckets, at, end, limit));
+    }
+
+    private boolean isWanted(StoredAttempt click, long firstNewPosition) {
+        if (terms.maxClicksPerMinute() == null) {
+            return true;
+        }
+        Boolean hasEarlierClicks = offenders.get(Burst.of(click.attempt()));
+        return hasEarlierClicks != null && (hasEarlierClicks || click.position() >= firstNewPosition);
+    }
+}

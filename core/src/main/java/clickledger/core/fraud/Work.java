@@ -1,0 +1,18 @@
+package clickledger.core.fraud;
+
+import clickledger.core.clicks.ids.IdHistory.ClickKey;
+import java.util.List;
+
+/**
+ * What a new leader needs to go on with a rule. Voids are logged here before they are sent, so every void that any
+ * leader may ever send is either stored or in the outbox.
+ *
+ * @param step rises with each change of the rule, and so shows a proposal that rests on an older state
+ * @param voidsFrom for each click shard, a position before the rule's first void; empty until it is known
+ * @param outbox for each click shard, the clicks whose voids may not be stored yet; or empty
+ */
+record Work(long step, Pass pass, List<Long> voidsFrom, List<List<ClickKey>> outbox) {
+    Work next() {
+        return new Work(step + 1, pass, voidsFrom, outbox);
+    }
+}

@@ -1,8 +1,0 @@
-package clickledger.core.ids;
-
-/** What the fast path made of an attempt. */
-public enum Decision {
-    INVALID,
-    CLICK,
-    DUPLICATE
-}

@@ -1,6 +1,0 @@
-package clickledger.core.ids;
-
-import clickledger.core.model.Verdict;
-
-/** A verdict as the shard stored it, a duplicate too. */
-public record VerdictRow(long position, long stampMs, Verdict verdict) {}

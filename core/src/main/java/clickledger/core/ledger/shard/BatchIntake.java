@@ -1,0 +1,198 @@
+package clickledger.core.ledger.shard;
+
+import clickledger.core.io.Wire;
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.DeliverBatches.Applied;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.SourcePosition;
+import clickledger.core.ledger.shard.LedgerCommand.Gather;
+import clickledger.core.ledger.shard.LedgerCommand.SourcedBatch;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One term of a leader's work: it gathers the batches of all sources into few log entries, one in flight at a time,
+ * and says in each whether to publish. Its answers tell the sources when the next round is.
+ */
+final class BatchIntake {
+    private static final long LINGER_MS = 200;
+    /** On the manual clock, someone is usually waiting for the watermark. */
+    private static final long MANUAL_CLOCK_LINGER_MS = 20;
+    /** How often to look whether a publish is due although no batch has come. */
+    private static final long SILENCE_MS = 1000;
+
+    /** Between rounds, so much is logged without waiting for company. */
+    private static final int EARLY_BYTES = 256 << 10;
+
+    private static final int MAX_WAITING_PER_SOURCE = 4;
+    /** A bound on a batch's encoding beside its rows, so that very many empty batches also fill an entry. */
+    private static final int BATCH_OVERHEAD_BYTES = 128;
+
+    private final ReplicaContext context;
+    private final Positions positions;
+    private final PublishPace pace;
+    private final LedgerWriter writer;
+    private final List<Delivery> waiting = new ArrayList<>();
+    private final int[] waitingBySource;
+    private int sourcesWaiting;
+    private long waitingBytes;
+    private boolean inFlight;
+    private boolean lingering;
+    private boolean stopped;
+    private long proposals;
+
+    private record Delivery(DeliverBatches request, long arrivedMs, CompletableFuture<Applied> answer) {
+        long bytes() {
+            return request.batches().stream()
+                    .mapToLong(batch -> batch.rows().length)
+                    .sum();
+        }
+    }
+
+    BatchIntake(ReplicaContext context, Positions positions, PublishPace pace, LedgerWriter writer) {
+        this.context = context;
+        this.positions = positions;
+        this.pace = pace;
+        this.writer = writer;
+        waitingBySource = new int[context.spec().clickShards()];
+        watchSilence();
+    }
+
+    CompletableFuture<Applied> deliver(DeliverBatches request) {
+        int source = request.source();
+        if (source < 0 || source >= context.spec().clickShards()) {
+            throw new Refusal(Refusal.Code.INVALID, "there is no click shard " + source);
+        }
+        if (request.batches().stream().anyMatch(batch -> batch.rows().length > DeltaBatch.MAX_ROW_BYTES)) {
+            throw new Refusal(Refusal.Code.INVALID, "a batch of click shard " + source + " is too large for the log");
+        }
+        if (request.batches().isEmpty() || request.batches().getLast().number() <= positions.lastBatch(source)) {
+            return CompletableFuture.completedFuture(applied(source));
+        }
+        if (waitingBySource[source] >= MAX_WAITING_PER_SOURCE) {
+            throw new Refusal(Refusal.Code.OVERLOADED, context.shard() + " is behind with earlier batches");
+        }
+        Delivery delivery = new Delivery(request, context.loop().elapsedMs(), new CompletableFuture<>());
+        waiting.add(delivery);
+        count(delivery, 1);
+        proposeIfReady();
+        return delivery.answer();
+    }
+
+    void stop() {
+        stopped = true;
+        Refusal refusal = new Refusal(Refusal.Code.NOT_LEADER, context.shard() + " has changed its leader");
+        waiting.forEach(delivery -> delivery.answer().completeExceptionally(refusal));
+        waiting.clear();
+    }
+
+    private void count(Delivery delivery, int change) {
+        int source = delivery.request().source();
+        sourcesWaiting -= Integer.signum(waitingBySource[source]);
+        waitingBySource[source] += change;
+        sourcesWaiting += Integer.signum(waitingBySource[source]);
+        waitingBytes += change * delivery.bytes();
+    }
+
+    private Applied applied(int source) {
+        return new Applied(
+                positions.lastBatch(source), pace.pauseMs(context.loop().elapsedMs()));
+    }
+
+    private void proposeIfReady() {
+        if (stopped || inFlight || waiting.isEmpty()) {
+            return;
+        }
+        long lingerMs = context.spec().manualClock() ? MANUAL_CLOCK_LINGER_MS : LINGER_MS;
+        long leftMs = waiting.getFirst().arrivedMs() + lingerMs - context.loop().elapsedMs();
+        boolean early =
+                waitingBytes >= EARLY_BYTES && pace.pauseMs(context.loop().elapsedMs()) > 0;
+        if (writer.lags()) {
+            linger(lingerMs);
+        } else if (leftMs <= 0 || early || sourcesWaiting == waitingBySource.length) {
+            propose();
+        } else {
+            linger(leftMs);
+        }
+    }
+
+    private void linger(long delayMs) {
+        if (!lingering) {
+            lingering = true;
+            context.loop().schedule(delayMs, () -> {
+                lingering = false;
+                proposeIfReady();
+            });
+        }
+    }
+
+    private void watchSilence() {
+        long seen = proposals;
+        boolean roundWasOpen = pace.pauseMs(context.loop().elapsedMs()) == 0;
+        context.loop().schedule(SILENCE_MS, () -> {
+            if (stopped) {
+                return;
+            }
+            boolean silent = proposals == seen && !inFlight && waiting.isEmpty();
+            if (silent && roundWasOpen && positions.hasUnpublishedBatches()) {
+                propose();
+            }
+            watchSilence();
+        });
+    }
+
+    private void propose() {
+        List<SourcePosition> reached = new ArrayList<>(positions.sources());
+        List<SourcedBatch> batches = new ArrayList<>();
+        List<Delivery> taken = new ArrayList<>();
+        long rowBytes = 0;
+        boolean full = false;
+        while (!full && !waiting.isEmpty()) {
+            taken.add(waiting.removeFirst());
+            int source = taken.getLast().request().source();
+            for (DeltaBatch batch : taken.getLast().request().batches()) {
+                if (batch.number() != reached.get(source).batch() + 1) {
+                    continue;
+                }
+                long entryBytes = rowBytes + batch.rows().length + (long) batches.size() * BATCH_OVERHEAD_BYTES;
+                if (entryBytes > DeltaBatch.MAX_ROW_BYTES) {
+                    full = true;
+                    break;
+                }
+                batches.add(new SourcedBatch(source, batch));
+                reached.set(source, Positions.after(reached.get(source), batch));
+                rowBytes += batch.rows().length;
+            }
+        }
+        if (full) {
+            waiting.addFirst(taken.removeLast());
+        }
+        taken.forEach(delivery -> count(delivery, -1));
+        PublishPace.Prospect prospect =
+                new PublishPace.Prospect(positions.pendingBytes() + rowBytes, writer.load(), reached);
+        submit(new Gather(batches, pace.decide(context.loop().elapsedMs(), positions.watermarkMs(), prospect)), taken);
+    }
+
+    private void submit(Gather command, List<Delivery> taken) {
+        inFlight = true;
+        proposals++;
+        context.propose(Wire.encode(command)).whenComplete((_, failure) -> {
+            inFlight = false;
+            for (Delivery delivery : taken) {
+                if (failure == null) {
+                    delivery.answer().complete(applied(delivery.request().source()));
+                } else {
+                    delivery.answer().completeExceptionally(Refusal.of(failure));
+                }
+            }
+            if (failure == null) {
+                proposeIfReady();
+            } else {
+                linger(LINGER_MS);
+            }
+        });
+    }
+}

@@ -1,0 +1,168 @@
+package clickledger.core.ledger.shard;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Wire;
+import clickledger.core.ledger.publish.Chain;
+import clickledger.core.ledger.publish.Draft;
+import clickledger.core.ledger.publish.PendingSums;
+import clickledger.core.ledger.store.RunStore;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ReplicaContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Carries out, in log order and off the loop, what {@link Positions} has decided: it makes drafts into runs and chain
+ * links, closes periods, and saves checkpoints. It may trail the log by a moment; see {@link #settled}.
+ */
+final class LedgerWriter {
+    private static final int MAX_UNFINISHED_STEPS = 4;
+
+    private final ReplicaContext context;
+    private final ResultFetcher fetcher;
+    private final RunBuilder builder;
+    private final Merges merges;
+    private final RunSet runSet;
+    private final Statements statements;
+    private final Steps publishing;
+    private final Steps saving;
+    private Map<Integer, Chain> chains = new TreeMap<>();
+
+    private PendingSums.Load load = PendingSums.Load.NONE;
+    private long lastCheckpointMs;
+
+    LedgerWriter(ReplicaContext context, RunStore store, LedgerLimits limits, LedgerCheckpoint state) {
+        this.context = context;
+        fetcher = new ResultFetcher(context);
+        builder = new RunBuilder(
+                context.loop(), store, limits, fetcher, state.positions().publishes());
+        merges = new Merges(context, store, limits, fetcher);
+        publishing = new Steps(context.loop());
+        saving = new Steps(context.loop());
+        deleteOrphans(context, state);
+        runSet = new RunSet(
+                context,
+                store,
+                merges,
+                limits,
+                state.runs(),
+                Positions.lowestThroughMs(state.positions().sources()));
+        statements = new Statements(context, store, runSet);
+        state.chains().forEach(chain -> chains.put(chain.period(), chain));
+        state.statements().forEach(statements::restore);
+        runSet.startMerges();
+    }
+
+    private static void deleteOrphans(ReplicaContext context, LedgerCheckpoint state) {
+        Set<String> named =
+                new HashSet<>(state.files().stream().map(FileRef::name).toList());
+        context.files().list().stream().filter(name -> !named.contains(name)).forEach(context.files()::delete);
+    }
+
+    /** Sums deltas ahead of their publish, which spreads the work and frees their bytes. */
+    void sum(List<byte[]> deltas) {
+        long draftBefore = builder.lastDraft();
+        publishing.add(() -> builder.sum(deltas)
+                .thenAccept(summed -> load = builder.lastDraft() == draftBefore ? summed : PendingSums.Load.NONE));
+    }
+
+    /** What has been summed for the next publish. It may trail. */
+    PendingSums.Load load() {
+        return load;
+    }
+
+    void publish(Draft draft) {
+        load = PendingSums.Load.NONE;
+        builder.expect(
+                draft,
+                publishing.add(() -> builder.build(draft, chains).thenApply(result -> {
+                    chains = new TreeMap<>(result.chains());
+                    runSet.add(result.run(), draft.watermarkMs());
+                    return result;
+                })));
+        if (isCongested()) {
+            fetcher.stopWaiting();
+        }
+    }
+
+    void lead(boolean leading) {
+        fetcher.lead(leading);
+    }
+
+    CompletableFuture<LeaderResults.FetchedPublish> serve(LeaderResults.FetchPublish request) {
+        return builder.serve(request);
+    }
+
+    CompletableFuture<LeaderResults.FetchedRun> serve(LeaderResults.FetchRun request) {
+        return merges.serve(request, runSet.view());
+    }
+
+    void moveWatermark(long watermarkMs) {
+        publishing.run(() -> runSet.show(watermarkMs));
+    }
+
+    void close(int period) {
+        publishing.run(() -> {
+            statements.close(chains.getOrDefault(period, Chain.empty(period)));
+            chains.remove(period);
+        });
+    }
+
+    /** Saves the state after the log entry at {@code index}, once all earlier work is done. */
+    void checkpoint(long index, Positions.Saved positions) {
+        long startMs = context.loop().elapsedMs();
+        publishing.run(() -> {
+            List<Chain> chainsThen = List.copyOf(chains.values());
+            saving.add(() -> runSet.flush(positions.publishes()).thenCompose(runs -> {
+                LedgerCheckpoint state = new LedgerCheckpoint(
+                        LedgerCheckpoint.VERSION,
+                        positions,
+                        chainsThen,
+                        runs,
+                        statements.save(positions.closedThrough()));
+                return context.save(new Checkpoint(index, Wire.encode(state), state.files()))
+                        .thenRun(() -> lastCheckpointMs = context.loop().elapsedMs() - startMs)
+                        .thenCompose(_ -> runSet.sweep(state.files()));
+            }));
+        });
+    }
+
+    /** Completes once the run set and the statements know of all that has been applied so far. */
+    CompletableFuture<?> settled() {
+        return publishing.settled();
+    }
+
+    /** Whether the leader should hold batches back, so that unfinished work stays bounded. */
+    boolean lags() {
+        return publishing.unfinished() >= MAX_UNFINISHED_STEPS || saving.unfinished() >= MAX_UNFINISHED_STEPS;
+    }
+
+    List<FileRef> filesThrough(int period) {
+        Stream<FileRef> runs = runSet.saved().stream()
+                .filter(run -> run.summary().lastPeriod() <= period)
+                .map(RunSet.Saved::file);
+        return Stream.concat(runs, statements.filesThrough(period)).toList();
+    }
+
+    /** Whether applying must pause. A leader holds batches back well before this, so only a replay gets here. */
+    boolean isCongested() {
+        return Math.max(publishing.unfinished(), saving.unfinished()) >= 2 * MAX_UNFINISHED_STEPS;
+    }
+
+    long lastCheckpointMs() {
+        return lastCheckpointMs;
+    }
+
+    RunSet runSet() {
+        return runSet;
+    }
+
+    Statements statements() {
+        return statements;
+    }
+}

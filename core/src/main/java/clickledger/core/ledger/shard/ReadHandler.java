@@ -1,0 +1,139 @@
+package clickledger.core.ledger.shard;
+
+import clickledger.core.ledger.CountReads;
+import clickledger.core.ledger.EntryReads;
+import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.read.CountsQuery;
+import clickledger.core.ledger.read.EntryQueries;
+import clickledger.core.ledger.read.InvoiceQueries;
+import clickledger.core.ledger.read.PriorChanges;
+import clickledger.core.ledger.read.View;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Answers users' reads: after a read barrier, from an immutable view, off the loop. */
+final class ReadHandler {
+    private final ReplicaContext context;
+    private final Positions positions;
+    private final LedgerWriter writer;
+    private final Rankings rankings;
+    private final RecentAnswers recent = new RecentAnswers();
+    private CompletableFuture<?> inherited = CompletableFuture.completedFuture(null);
+
+    ReadHandler(ReplicaContext context, Positions positions, LedgerWriter writer) {
+        this.context = context;
+        this.positions = positions;
+        this.writer = writer;
+        rankings = new Rankings(context.loop(), writer.runSet());
+    }
+
+    CompletableFuture<?> handle(Request<?> request) {
+        return switch (request) {
+            case CountReads.ReadCounts read -> current().thenCompose(_ -> counts(read));
+            case CountReads.ReadTopAds read -> current().thenCompose(_ -> topAds(read));
+            case CountReads.ReadStatus _ -> current().thenApply(_ -> status());
+            case EntryReads.ReadEntries read -> query(view -> EntryQueries.entries(view, read));
+            case EntryReads.ReadFeed read -> query(view -> EntryQueries.feed(view, read.page()));
+            case EntryReads.ReadPublish read -> query(view -> EntryQueries.publish(view, read.number()));
+            case EntryReads.ReadEntry read -> query(view -> EntryQueries.entry(view, read));
+            case EntryReads.ReadEntriesAt read -> query(view -> EntryQueries.entriesAt(view, read));
+            case InvoiceReads.ReadPriorChanges read ->
+                closed(read.period())
+                        .thenCompose(_ -> writer.runSet()
+                                .read(
+                                        context.loop()::query,
+                                        view -> PriorChanges.read(
+                                                view, context.spec().calendar(), read)));
+            case InvoiceReads.ReadInvoice read -> invoices(read.period(), invoices -> invoices.invoice(read));
+            case InvoiceReads.ListInvoices read -> invoices(read.period(), invoices -> invoices.invoices(read));
+            case InvoiceReads.ListLines read -> invoices(read.period(), invoices -> invoices.allLines(read.page()));
+            default ->
+                throw new Refusal(
+                        Refusal.Code.INVALID,
+                        "a ledger shard does not answer " + request.getClass().getSimpleName());
+        };
+    }
+
+    /** Called when this replica begins to lead. */
+    void lead() {
+        inherited = writer.settled();
+    }
+
+    /**
+     * Completes when the run set's view is at least as new as any that was ever shown. Only a leader shows anything, so it
+     * need not wait for the publishes of its own term, but an earlier leader may have shown all the others.
+     */
+    private CompletableFuture<Done> current() {
+        return context.readBarrier()
+                .thenCompose(passed ->
+                        inherited.isDone() ? inherited.thenApply(_ -> passed) : inherited.thenCompose(_ -> current()));
+    }
+
+    private CompletableFuture<CountReads.Counts> counts(CountReads.ReadCounts read) {
+        BillingCalendar calendar = context.spec().calendar();
+        return recent.of(
+                writer.runSet().view(),
+                read,
+                () -> writer.runSet().read(context.loop()::query, view -> CountsQuery.read(view, calendar, read)),
+                counts -> counts.windows().size());
+    }
+
+    private CompletableFuture<CountReads.TopAds> topAds(CountReads.ReadTopAds read) {
+        return recent.of(
+                writer.runSet().view(),
+                read,
+                () -> rankings.read(read),
+                top -> top.ads().size());
+    }
+
+    private <T> CompletableFuture<T> query(Function<View, T> read) {
+        return current().thenCompose(_ -> writer.runSet().read(context.loop()::query, read));
+    }
+
+    private <T> CompletableFuture<T> invoices(int period, Function<InvoiceQueries, T> read) {
+        int digits = context.spec().currencyDigits();
+        return closed(period)
+                .thenCompose(written ->
+                        context.loop().query(() -> read.apply(new InvoiceQueries(written.statement(), digits))));
+    }
+
+    private CompletableFuture<Statements.Written> closed(int period) {
+        return context.readBarrier()
+                .thenCompose(_ -> {
+                    requireClosed(context, positions, period);
+                    return writer.settled();
+                })
+                .thenCompose(_ -> writer.statements().of(period));
+    }
+
+    static void requireClosed(ReplicaContext context, Positions positions, int period) {
+        if (period < context.spec().firstPeriod()) {
+            throw new Refusal(
+                    Refusal.Code.NOT_FOUND, BillingCalendar.name(period) + " is before the cluster's first period");
+        }
+        if (period > positions.closedThrough()) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT, context.shard() + " has not closed " + BillingCalendar.name(period));
+        }
+    }
+
+    private CountReads.Status status() {
+        View view = writer.runSet().view();
+        return new CountReads.Status(
+                view.watermarkMs(),
+                positions.sources(),
+                positions.closedThrough(),
+                view.lastPublish(),
+                view.runs().stream().mapToLong(run -> run.summary().entries()).sum(),
+                positions.pendingBytes(),
+                positions.appliedBytes(),
+                view.runs().size(),
+                view.runs().stream().mapToLong(run -> run.file().sizeBytes()).sum(),
+                writer.lastCheckpointMs());
+    }
+}

@@ -1,0 +1,179 @@
+package clickledger.core.ledger.shard;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.ledger.read.View;
+import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.RunStore;
+import clickledger.core.ledger.store.RunSummary;
+import clickledger.core.replica.ReplicaContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Holds a replica's runs: it writes the newest to disk, merges files, and deletes those that nothing needs.
+ *
+ * <p>Flushes are numbered, and four files merge when they cover an aligned range of those numbers, like a carry in base
+ * 4. So every replica comes to the same files, however fast it merges.
+ */
+final class RunSet {
+    private static final int FAN_IN = 4;
+
+    private final ReplicaContext context;
+    private final Merges merges;
+    private final LedgerLimits limits;
+    private final List<Filed> filed = new ArrayList<>();
+    private final List<Run> inMemory = new ArrayList<>();
+    private final List<Filed> merging = new ArrayList<>();
+    private final List<FileRef> replaced = new ArrayList<>();
+    private final List<Lease> earlierLeases = new ArrayList<>();
+    private Lease lease;
+
+    /** A run file that holds {@code flushes} flushes, from number {@code firstFlush} on. */
+    record Saved(FileRef file, RunSummary summary, long firstFlush, long flushes) {}
+
+    private record Filed(Run run, long firstFlush, long flushes) {}
+
+    /** A view, and how many reads are using its files. Reads begin on the loop and end on any thread. */
+    private record Lease(View view, AtomicInteger readers) {}
+
+    RunSet(
+            ReplicaContext context,
+            RunStore store,
+            Merges merges,
+            LedgerLimits limits,
+            List<Saved> saved,
+            long watermarkMs) {
+        this.context = context;
+        this.merges = merges;
+        this.limits = limits;
+        saved.forEach(
+                run -> filed.add(new Filed(store.openRun(run.file(), run.summary()), run.firstFlush(), run.flushes())));
+        lease = newLease(watermarkMs);
+    }
+
+    View view() {
+        return lease.view();
+    }
+
+    /** Runs a read of the present view with {@code executor}, and keeps the view's files until it ends. */
+    <T> CompletableFuture<T> read(Function<Callable<T>, CompletableFuture<T>> executor, Function<View, T> read) {
+        return withView(view -> executor.apply(() -> read.apply(view)));
+    }
+
+    /** Starts a read of the present view, and keeps the view's files until its future completes. */
+    <T> CompletableFuture<T> withView(Function<View, CompletableFuture<T>> read) {
+        Lease held = lease;
+        held.readers().incrementAndGet();
+        return read.apply(held.view()).whenComplete((_, _) -> held.readers().decrementAndGet());
+    }
+
+    void add(Run run, long watermarkMs) {
+        inMemory.add(run);
+        show(watermarkMs);
+    }
+
+    void show(long watermarkMs) {
+        earlierLeases.add(lease);
+        earlierLeases.removeIf(earlier -> earlier.readers().get() == 0);
+        lease = newLease(watermarkMs);
+    }
+
+    /** Writes the runs up to a publish as one file, and gives all files. One flush at a time, in order. */
+    CompletableFuture<List<Saved>> flush(long throughPublish) {
+        List<Run> runs = inMemory.stream()
+                .filter(run -> run.summary().lastPublish() <= throughPublish)
+                .toList();
+        if (runs.isEmpty()) {
+            return CompletableFuture.completedFuture(saved());
+        }
+        return merges.of(runs).thenApply(run -> {
+            inMemory.subList(0, runs.size()).clear();
+            filed.add(new Filed(
+                    run,
+                    filed.isEmpty()
+                            ? 0
+                            : filed.getLast().firstFlush() + filed.getLast().flushes(),
+                    1));
+            show(view().watermarkMs());
+            startMerges();
+            return saved();
+        });
+    }
+
+    /** Deletes merged files that neither the durable checkpoint nor a running read needs. */
+    CompletableFuture<?> sweep(List<FileRef> checkpointed) {
+        List<FileRef> unused = replaced.stream()
+                .filter(file -> !checkpointed.contains(file) && !isBeingRead(file))
+                .toList();
+        if (unused.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        replaced.removeAll(unused);
+        return context.loop().background(() -> {
+            unused.forEach(file -> context.files().delete(file.name()));
+            return unused;
+        });
+    }
+
+    void startMerges() {
+        for (int first = 0; first + FAN_IN <= filed.size(); first++) {
+            List<Filed> group = filed.subList(first, first + FAN_IN);
+            if (isMergeable(group) && !merging.contains(group.getFirst())) {
+                context.loop().orStop(merge(List.copyOf(group)));
+            }
+        }
+    }
+
+    private boolean isMergeable(List<Filed> group) {
+        long flushes = group.getFirst().flushes();
+        return group.getFirst().firstFlush() % (flushes * FAN_IN) == 0
+                && group.stream().allMatch(member -> member.flushes() == flushes)
+                && group.stream()
+                                .mapToLong(member -> member.run().summary().entries())
+                                .sum()
+                        <= limits.runEntries()
+                && group.stream()
+                                .mapToLong(member -> member.run().summary().publishes())
+                                .sum()
+                        <= limits.runPublishes();
+    }
+
+    private CompletableFuture<?> merge(List<Filed> group) {
+        Filed first = group.getFirst();
+        List<Run> runs = group.stream().map(Filed::run).toList();
+        merging.add(first);
+        return merges.of(runs).thenAccept(run -> {
+            merging.remove(first);
+            int at = filed.indexOf(first);
+            filed.subList(at, at + FAN_IN).clear();
+            filed.add(at, new Filed(run, first.firstFlush(), first.flushes() * FAN_IN));
+            runs.forEach(input -> replaced.add(input.file()));
+            show(view().watermarkMs());
+            startMerges();
+        });
+    }
+
+    private boolean isBeingRead(FileRef file) {
+        return earlierLeases.stream()
+                .filter(earlier -> earlier.readers().get() > 0)
+                .flatMap(earlier -> earlier.view().runs().stream())
+                .anyMatch(run -> run.file().equals(file));
+    }
+
+    List<Saved> saved() {
+        return filed.stream()
+                .map(each -> new Saved(each.run().file(), each.run().summary(), each.firstFlush(), each.flushes()))
+                .toList();
+    }
+
+    private Lease newLease(long watermarkMs) {
+        List<Run> runs =
+                Stream.concat(filed.stream().map(Filed::run), inMemory.stream()).toList();
+        return new Lease(new View(runs, watermarkMs), new AtomicInteger());
+    }
+}

@@ -1,0 +1,135 @@
+package clickledger.core.ledger.shard;
+
+import clickledger.core.io.Wire;
+import clickledger.core.ledger.Adjustment;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.Sealing.PartitionSums;
+import clickledger.core.ledger.read.PeriodExport;
+import clickledger.core.ledger.read.PeriodSums;
+import clickledger.core.ledger.read.View;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the {@link Sealing} requests. Its reads need no barrier: a drained period changes only by adjustments, and
+ * each answer says how many it includes.
+ */
+final class SealHandler {
+    private final ReplicaContext context;
+    private final Positions positions;
+    private final LedgerWriter writer;
+    private @Nullable Scan lastScan;
+
+    private record Scan(int period, long adjustments, CompletableFuture<PartitionSums> sums) {}
+
+    SealHandler(ReplicaContext context, Positions positions, LedgerWriter writer) {
+        this.context = context;
+        this.positions = positions;
+        this.writer = writer;
+    }
+
+    CompletableFuture<PartitionSums> sumPartitions(Sealing.SumPartitions request) {
+        int period = request.period();
+        long adjustments = positions.adjustments(period);
+        if (lastScan == null
+                || lastScan.period() != period
+                || lastScan.adjustments() != adjustments
+                || lastScan.sums().isCompletedExceptionally()) {
+            lastScan = new Scan(
+                    period,
+                    adjustments,
+                    scan(period, view -> new PartitionSums(adjustments, PeriodSums.partitions(view, period))));
+        }
+        // A copy, because a caller that times out may complete what it was given.
+        return lastScan.sums().copy();
+    }
+
+    CompletableFuture<Sealing.AdSums> sumAds(Sealing.SumAds request) {
+        long adjustments = positions.adjustments(request.period());
+        return scan(
+                request.period(),
+                view -> new Sealing.AdSums(adjustments, PeriodSums.ads(view, request.period(), request.partition())));
+    }
+
+    CompletableFuture<Sealing.WindowSums> sumWindows(Sealing.SumWindows request) {
+        long adjustments = positions.adjustments(request.period());
+        return scan(
+                request.period(),
+                view -> new Sealing.WindowSums(adjustments, PeriodSums.windows(view, request.period(), request.ads())));
+    }
+
+    CompletableFuture<Sealing.Adjusted> adjust(Sealing.Adjust request) {
+        requireDrained(request.period());
+        requireWellFormed(request.adjustments());
+        LedgerCommand command =
+                new LedgerCommand.Correct(request.period(), request.round(), request.basedOn(), request.adjustments());
+        return context.propose(Wire.encode(command)).thenCompose(_ -> {
+            Sealing.Adjusted adjusted = new Sealing.Adjusted(positions.adjustments(request.period()));
+            return writer.settled().thenApply(_ -> adjusted);
+        });
+    }
+
+    CompletableFuture<Sealing.ClosedPeriod> close(Sealing.ClosePeriod request) {
+        int period = request.period();
+        requireDrained(period);
+        CompletableFuture<?> logged = period <= positions.closedThrough()
+                ? CompletableFuture.completedFuture(null)
+                : context.propose(Wire.encode(new LedgerCommand.Close(period, request.adjustments())));
+        return logged.thenCompose(_ -> {
+                    if (positions.adjustments(period) != request.adjustments()) {
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                context.shard() + " has " + positions.adjustments(period) + " adjustments to "
+                                        + BillingCalendar.name(period) + ", not " + request.adjustments());
+                    }
+                    ReadHandler.requireClosed(context, positions, period);
+                    return writer.settled();
+                })
+                .thenCompose(_ -> writer.statements().of(period))
+                .thenApply(Statements.Written::totals);
+    }
+
+    CompletableFuture<Sealing.ExportedEntries> exportEntries(Sealing.ExportEntries request) {
+        ReadHandler.requireClosed(context, positions, request.period());
+        return scan(request.period(), view -> PeriodExport.entries(view, request.period(), request.page()));
+    }
+
+    CompletableFuture<Sealing.ExportedChain> exportChain(Sealing.ExportChain request) {
+        ReadHandler.requireClosed(context, positions, request.period());
+        return scan(request.period(), view -> PeriodExport.chain(view, request.period(), request.page()));
+    }
+
+    /** Reads the view as it stands after the entries applied so far, and before any later one. */
+    private <T> CompletableFuture<T> scan(int period, Function<View, T> read) {
+        requireDrained(period);
+        return writer.settled().thenCompose(_ -> writer.runSet().read(context.loop()::background, read));
+    }
+
+    private void requireDrained(int period) {
+        if (!positions.isDrained(period)) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    context.shard() + "'s watermark has not reached the cut of " + BillingCalendar.name(period));
+        }
+    }
+
+    private void requireWellFormed(List<Adjustment> adjustments) {
+        Set<List<Long>> windows = new HashSet<>();
+        for (Adjustment adjustment : adjustments) {
+            List<Long> window = List.of(adjustment.advertiserId(), adjustment.adId(), (long) adjustment.minute());
+            if (window.stream().anyMatch(part -> part <= 0)
+                    || !context.spec().ledgerShardOf(adjustment.advertiserId()).equals(context.shard())
+                    || !windows.add(window)) {
+                throw new Refusal(
+                        Refusal.Code.INVALID, "window " + window + " is not this shard's, or is adjusted twice");
+            }
+        }
+    }
+}

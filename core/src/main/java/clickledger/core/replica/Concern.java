@@ -1,0 +1,27 @@
+package clickledger.core.replica;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One small state machine inside the control shard, with log entries, requests and saved state of its own. The rules
+ * of {@link clickledger.core.replica.Replica} hold for it too.
+ */
+public interface Concern {
+    /** Builds a concern from what {@link #state} gave, or from nothing. */
+    interface Factory<C extends Concern> {
+        C open(ControlContext context, byte @Nullable [] saved);
+    }
+
+    /** Applies what this concern gave to {@link ControlContext#propose}, and returns the proposer's result. */
+    Object apply(byte[] entry);
+
+    /** All that its entries have built, for a checkpoint. */
+    byte[] state();
+
+    /** Answers a request, or returns null if it is not one of its own. */
+    @Nullable
+    CompletableFuture<?> handle(Request<?> request);
+
+    default void leadershipChanged(boolean leading) {}
+}

@@ -1,0 +1,36 @@
+package clickledger.core.sealing;
+
+import clickledger.core.ledger.Amounts;
+import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The recount's and the ledger's figures side by side, by partition, ad or window. An absent figure is zero. */
+final class Differences<K> {
+    /** Both sides' figures for one key. The digest is the recount's less the ledger's. */
+    record Sides(Amounts recount, Amounts ledger, long digest) {
+        Sides plus(Sides other) {
+            return new Sides(recount.plus(other.recount), ledger.plus(other.ledger), digest + other.digest);
+        }
+    }
+
+    private final SortedMap<K, Sides> sides;
+
+    Differences(Comparator<K> order) {
+        sides = new TreeMap<>(order);
+    }
+
+    void addRecount(K key, Amounts total, long digest) {
+        sides.merge(key, new Sides(total, Amounts.ZERO, digest), Sides::plus);
+    }
+
+    void addLedger(K key, Amounts total, long digest) {
+        sides.merge(key, new Sides(Amounts.ZERO, total, -digest), Sides::plus);
+    }
+
+    SortedMap<K, Sides> differing() {
+        SortedMap<K, Sides> differing = new TreeMap<>(sides);
+        differing.values().removeIf(both -> both.recount().equals(both.ledger()) && both.digest() == 0);
+        return differing;
+    }
+}

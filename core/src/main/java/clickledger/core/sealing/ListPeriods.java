@@ -1,0 +1,15 @@
+package clickledger.core.sealing;
+
+import clickledger.core.replica.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the control shard's leader for the periods up to today's, oldest first.
+ *
+ * @param fromPeriod anything before the first period means the first
+ */
+public record ListPeriods(int fromPeriod, int limit) implements Request<ListPeriods.Page> {
+    /** One page, with no {@code nextPeriod} if it is the last. */
+    public record Page(List<PeriodStatus> periods, @Nullable Integer nextPeriod) {}
+}

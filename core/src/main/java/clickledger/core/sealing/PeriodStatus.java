@@ -1,0 +1,22 @@
+package clickledger.core.sealing;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one billing period stands.
+ *
+ * @param waitingFor sentences for an operator; empty only once it is sealed
+ */
+public record PeriodStatus(
+        int period,
+        State state,
+        List<String> waitingFor,
+        @Nullable Seal seal) {
+    /** A period is closing from its cut until its seal. */
+    public enum State {
+        OPEN,
+        CLOSING,
+        SEALED
+    }
+}

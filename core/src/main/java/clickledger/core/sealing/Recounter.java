@@ -1,0 +1,98 @@
+package clickledger.core.sealing;
+
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets one click shard recounted by one of its replicas. It stays with a node, which keeps the work done so far, until
+ * that stops serving or has failed for a while.
+ */
+final class Recounter {
+    private static final int NO_NODE = -1;
+    private static final long PATIENCE_MS = 5000;
+    private static final long POLL_TIMEOUT_MS = 5000;
+
+    private final ReplicaContext context;
+    private final ShardId shard;
+    private final int period;
+    private final @Nullable Recounter toAvoid;
+    private int turn;
+    private int node = NO_NODE;
+    private @Nullable Long failingSinceMs;
+
+    /** With {@code toAvoid}, it gives a second opinion and never uses that one's node. */
+    Recounter(ReplicaContext context, ShardId shard, int period, @Nullable Recounter toAvoid) {
+        this.context = context;
+        this.shard = shard;
+        this.period = period;
+        this.toAvoid = toAvoid;
+        // Neighbouring shards start on different nodes, to spread the work.
+        this.turn = shard.index();
+    }
+
+    ShardId shard() {
+        return shard;
+    }
+
+    int node() {
+        return node;
+    }
+
+    Recounter secondOpinion() {
+        return new Recounter(context, shard, period, this);
+    }
+
+    void prepare() {
+        call(new Recounting.Prepare(shard, period), POLL_TIMEOUT_MS);
+    }
+
+    /** Fails unless the recount has finished. */
+    CompletableFuture<Recounting.Result> result() {
+        return call(new Recounting.Recount(shard, period), POLL_TIMEOUT_MS).thenApply(progress -> {
+            Recounting.Result result = progress.result();
+            if (result == null) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "running on node " + node);
+            }
+            return result;
+        });
+    }
+
+    void moveOn() {
+        turn++;
+        node = NO_NODE;
+        failingSinceMs = null;
+    }
+
+    <R> CompletableFuture<R> call(Request<R> request, long timeoutMs) {
+        List<Integer> candidates = context.shards().servingNodes(shard).stream()
+                .filter(candidate -> toAvoid == null || candidate != toAvoid.node)
+                .sorted()
+                .toList();
+        if (candidates.isEmpty()) {
+            return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no replica serves"));
+        }
+        if (!candidates.contains(node)) {
+            node = candidates.get(turn % candidates.size());
+        }
+        int asked = node;
+        return context.shards().callNode(asked, request, timeoutMs).handle((answer, failure) -> {
+            if (failure == null) {
+                failingSinceMs = null;
+                return answer;
+            }
+            long nowMs = context.loop().elapsedMs();
+            if (failingSinceMs == null) {
+                failingSinceMs = nowMs;
+            } else if (nowMs - failingSinceMs > PATIENCE_MS) {
+                moveOn();
+            }
+            Refusal refusal = Refusal.of(failure);
+            throw new Refusal(refusal.code(), "node " + asked + ": " + refusal.getMessage());
+        });
+    }
+}

@@ -1,0 +1,64 @@
+package clickledger.core.sealing;
+
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.Sealing.Ad;
+import clickledger.core.ledger.Sealing.AdSum;
+import clickledger.core.ledger.Sealing.PartitionSum;
+import clickledger.core.ledger.Sealing.WindowSum;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What sealing asks of a node that holds a replica of a click shard ({@code Shards.callNode}). Each answer depends on
+ * the shard's archive alone. A request fails with {@code UNAVAILABLE} until that replica holds every file up to the
+ * period's cut. Lists are in no order, and may hold figures that are all zero.
+ */
+public final class Recounting {
+    private Recounting() {}
+
+    /** A hint to count what is archived of the period so far, so that little is left at the cut. Answered at once. */
+    public record Prepare(ShardId shard, int period) implements Request<Done> {}
+
+    /** Starts the recount or joins it. It is answered within about two seconds, finished or not. */
+    public record Recount(ShardId shard, int period) implements Request<Progress> {}
+
+    /** Without a result, the recount is still running. */
+    public record Progress(@Nullable Result result) {}
+
+    /**
+     * What one click shard's archive bills to the period, and what it reports.
+     *
+     * @param priorPeriods the part of the partitions' totals that belongs to earlier service periods
+     */
+    public record Result(
+            List<PartitionSum> partitions,
+            Amounts priorPeriods,
+            long invalid,
+            long duplicates,
+            long conflicts,
+            long unmatchedVerdicts,
+            Seal.ArchiveCut archive) {}
+
+    /** The ads of some ledger partitions. */
+    public record RecountAds(ShardId shard, int period, List<Integer> partitions) implements Request<Ads> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    public record Ads(List<AdSum> ads) {}
+
+    /** The windows of some ads. */
+    public record RecountWindows(ShardId shard, int period, List<Ad> ads) implements Request<Windows> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    public record Windows(List<WindowSum> windows) {}
+}

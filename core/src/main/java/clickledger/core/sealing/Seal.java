@@ -1,0 +1,54 @@
+package clickledger.core.sealing;
+
+import java.math.BigInteger;
+import java.util.List;
+
+/**
+ * The final word on one period. Both totals include prior-period lines. Hashes are SHA-256 in lower-case hex.
+ *
+ * @param archives one for each click shard, in order
+ * @param ledgers one for each ledger shard, in order
+ * @param previousHash the hash of the seal before it; 64 zeros for the first
+ * @param hash of its {@link SealDocument}
+ */
+public record Seal(
+        String clusterId,
+        int period,
+        String currency,
+        long startMs,
+        long endMs,
+        long cutMs,
+        long clicks,
+        BigInteger costMicros,
+        Reconciliation recount,
+        List<ArchiveCut> archives,
+        List<LedgerClose> ledgers,
+        String previousHash,
+        String hash) {
+
+    /**
+     * What the recount read of one click shard.
+     *
+     * @param cutPosition how many attempts and verdicts the shard had stored before the cut
+     * @param filesHash the hash of the list of the files that were read, by name, as {@code sha256sum} prints it
+     * @param attempts the segments whose file of attempts, if they have one, is in that list
+     * @param verdicts the same for verdicts
+     */
+    public record ArchiveCut(
+            long cutPosition, int files, String filesHash, List<Segments> attempts, List<Segments> verdicts) {}
+
+    /** A range of segment numbers, both ends included. */
+    public record Segments(long first, long last) {
+        public boolean holds(long segment) {
+            return segment >= first && segment <= last;
+        }
+    }
+
+    /**
+     * What one ledger shard fixed when it closed the period.
+     *
+     * @param firstInvoiceNumber the number of its first invoice; the others follow in advertiser order
+     */
+    public record LedgerClose(
+            String chainHead, long clicks, BigInteger costMicros, long invoices, long firstInvoiceNumber) {}
+}

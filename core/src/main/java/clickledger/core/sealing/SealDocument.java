@@ -1,0 +1,80 @@
+package clickledger.core.sealing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.core.io.Sha256;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import java.util.List;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A seal as the one line of JSON whose SHA-256 is the seal's hash, so that anyone can check it with {@code sha256sum}.
+ * These bytes never change for a given format.
+ */
+public final class SealDocument {
+    private static final int FORMAT = 1;
+
+    private SealDocument() {}
+
+    public static byte[] bytes(ClusterSpec spec, Seal seal) {
+        ObjectNode document = JsonNodeFactory.instance
+                .objectNode()
+                .put("format", FORMAT)
+                .put("cluster_id", seal.clusterId())
+                .put("period", BillingCalendar.name(seal.period()))
+                .put("zone", spec.calendar().zone())
+                .put("start_ms", seal.startMs())
+                .put("end_ms", seal.endMs())
+                .put("cut_ms", seal.cutMs())
+                .put("currency", seal.currency())
+                .put("currency_digits", spec.currencyDigits())
+                .put("clicks", seal.clicks())
+                .put("cost_micros", seal.costMicros());
+        writeRecount(document.putObject("recount"), seal.recount());
+        ArrayNode archives = document.putArray("click_shards");
+        for (Seal.ArchiveCut cut : seal.archives()) {
+            ObjectNode shard = archives.addObject()
+                    .put("cut_position", cut.cutPosition())
+                    .put("files", cut.files())
+                    .put("files_sha256", cut.filesHash());
+            writeRanges(shard.putArray("attempt_segments"), cut.attempts());
+            writeRanges(shard.putArray("verdict_segments"), cut.verdicts());
+        }
+        ArrayNode ledgers = document.putArray("ledger_shards");
+        for (Seal.LedgerClose close : seal.ledgers()) {
+            ledgers.addObject()
+                    .put("chain_head", close.chainHead())
+                    .put("clicks", close.clicks())
+                    .put("cost_micros", close.costMicros())
+                    .put("invoices", close.invoices())
+                    .put("first_invoice_number", close.firstInvoiceNumber());
+        }
+        document.put("previous_seal_hash", seal.previousHash());
+        return (document + "\n").getBytes(UTF_8);
+    }
+
+    static String hash(ClusterSpec spec, Seal seal) {
+        return Sha256.hex(List.of(bytes(spec, seal)));
+    }
+
+    private static void writeRecount(ObjectNode into, Reconciliation recount) {
+        into.put("attempts", recount.attempts())
+                .put("invalid", recount.invalid())
+                .put("duplicates", recount.duplicates())
+                .put("conflicts", recount.conflicts())
+                .put("voided", recount.voided())
+                .put("prior_period_clicks", recount.priorPeriodClicks())
+                .put("prior_period_cost_micros", recount.priorPeriodCostMicros())
+                .put("unmatched_verdicts", recount.unmatchedVerdicts())
+                .put("adjustments", recount.adjustments())
+                .put("adjusted_clicks", recount.adjustedClicks())
+                .put("adjusted_cost_micros", recount.adjustedCostMicros());
+    }
+
+    private static void writeRanges(ArrayNode into, List<Seal.Segments> ranges) {
+        ranges.forEach(range -> into.addArray().add(range.first()).add(range.last()));
+    }
+}

@@ -1,0 +1,133 @@
+package clickledger.core.sealing;
+
+import static clickledger.core.replica.Futures.each;
+
+import clickledger.core.ledger.Sealing.ClosePeriod;
+import clickledger.core.ledger.Sealing.ClosedPeriod;
+import clickledger.core.ledger.Sealing.PartitionSums;
+import clickledger.core.ledger.Sealing.SumPartitions;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.ControlContext;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Recounting.Result;
+import clickledger.core.time.ClusterClock;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one period from its grace time to its seal, on the control shard's leader. It works in rounds. A round
+ * compares the recount with the ledger, and then either adjusts some of what differs or closes and seals. A round may
+ * fail anywhere, and two leaders may run rounds at once: a ledger shard takes an adjustment or a close only in the very
+ * state that was compared.
+ */
+final class Sealer {
+    private static final long LEDGER_TIMEOUT_MS = 10_000;
+    private static final long CLOCK_POLL_MS = 200;
+
+    /** How long before the cut the recount of what is archived by then starts, unless the grace time is shorter. */
+    private static final long HEAD_START_MS = 30 * 60_000;
+
+    private final ControlContext control;
+    private final ReplicaContext context;
+    private final ClusterClock clock;
+    private final Supplier<Optional<String>> hindrance;
+    private final int period;
+    private final @Nullable Seal previous;
+    private final Waits waits;
+    private final List<ShardId> ledgers;
+    private final List<Recounter> recounters;
+    private final Adjuster adjuster;
+    private boolean prepared;
+    private boolean stopped;
+
+    Sealer(
+            ControlContext control,
+            ClusterClock clock,
+            Supplier<Optional<String>> hindrance,
+            int period,
+            @Nullable Seal previous) {
+        this.hindrance = hindrance;
+        this.control = control;
+        this.context = control.replica();
+        this.clock = clock;
+        this.period = period;
+        this.previous = previous;
+        this.waits = new Waits(context.loop());
+        this.ledgers = context.spec().shards(ShardId.Kind.LEDGER);
+        this.recounters = context.spec().shards(ShardId.Kind.CLICK).stream()
+                .map(shard -> new Recounter(context, shard, period, null))
+                .toList();
+        this.adjuster = new Adjuster(context, period, waits, recounters);
+    }
+
+    /** The clock only says when to begin asking. Each shard's own log decides what lies before the cut. */
+    void start() {
+        if (stopped) {
+            return;
+        }
+        BillingCalendar calendar = context.spec().calendar();
+        long leftMs = calendar.cutMs(period) - clock.nowMs().orElse(0);
+        if (leftMs <= 0 && hindrance.get().isEmpty()) {
+            waits.until("the recount and the ledger to agree", this::round);
+            return;
+        }
+        if (!prepared && leftMs <= Math.min(HEAD_START_MS, calendar.graceMs())) {
+            prepared = true;
+            recounters.forEach(Recounter::prepare);
+        }
+        context.loop().schedule(CLOCK_POLL_MS, this::start);
+    }
+
+    void stop() {
+        stopped = true;
+        waits.stop();
+    }
+
+    List<String> waitingFor() {
+        List<String> steps = waits.describe();
+        return steps.isEmpty() ? List.of(hindrance.get().orElse("the recount to start")) : steps;
+    }
+
+    private CompletableFuture<Object> round() {
+        CompletableFuture<List<Result>> recounts =
+                each(recounters, recounter -> waits.until("the recount of " + recounter.shard(), recounter::result));
+        CompletableFuture<List<PartitionSums>> sums = each(
+                ledgers,
+                ledger -> waits.until(
+                        ledger + " to publish and sum all that is stamped before the cut",
+                        () -> context.shards().callLeader(ledger, new SumPartitions(period), LEDGER_TIMEOUT_MS)));
+        return recounts.thenCompose(results -> sums.thenCompose(billed -> compare(results, billed)));
+    }
+
+    private CompletableFuture<Object> compare(List<Result> recounts, List<PartitionSums> billed) {
+        Differences<Integer> partitions = new Differences<>(Comparator.<Integer>naturalOrder());
+        recounts.forEach(result ->
+                result.partitions().forEach(sum -> partitions.addRecount(sum.partition(), sum.total(), sum.digest())));
+        billed.forEach(sums ->
+                sums.partitions().forEach(sum -> partitions.addLedger(sum.partition(), sum.total(), sum.digest())));
+        List<Integer> differing = List.copyOf(partitions.differing().keySet());
+        if (!differing.isEmpty()) {
+            return adjuster.adjust(differing, recounts, billed).thenApply(_ -> {
+                throw new Refusal(
+                        Refusal.Code.CONFLICT, "comparing again, after " + differing.size() + " partitions differed");
+            });
+        }
+        return each(ledgers, ledger -> close(ledger, billed.get(ledger.index())))
+                .thenCompose(closed -> control.propose(Seals.of(context.spec(), period, recounts, closed, previous)));
+    }
+
+    private CompletableFuture<ClosedPeriod> close(ShardId ledger, PartitionSums compared) {
+        return context.shards()
+                .callLeader(ledger, new ClosePeriod(period, compared.adjustments()), LEDGER_TIMEOUT_MS)
+                .exceptionally(failure -> {
+                    Refusal refusal = Refusal.of(failure);
+                    throw new Refusal(refusal.code(), "closing " + ledger + ": " + refusal.getMessage());
+                });
+    }
+}

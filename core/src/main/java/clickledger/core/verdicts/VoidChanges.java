@@ -1,8 +1,0 @@
-package clickledger.core.verdicts;
-
-/** Hears of each click that turns void, or stops being void. */
-public interface VoidChanges {
-    void voided(Charge click);
-
-    void reinstated(Charge click);
-}

@@ -1,8 +1,0 @@
-package clickledger.loadgen.run;
-
-/** A run could not be carried through. */
-public final class LoadException extends RuntimeException {
-    LoadException(String message) {
-        super(message);
-    }
-}

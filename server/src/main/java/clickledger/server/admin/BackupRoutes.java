@@ -1,0 +1,132 @@
+package clickledger.server.admin;
+
+import clickledger.cluster.host.RemoteReplica;
+import clickledger.core.backup.Gap;
+import clickledger.core.clicks.outbox.HoldBatches;
+import clickledger.core.io.Wire;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
+import clickledger.server.http.Call;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Parameter;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Reply;
+import clickledger.server.http.Route;
+import clickledger.server.http.Values;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The steps that {@code clickledger backup} takes, and the gap that a restore leaves. All are for operators alone. */
+public final class BackupRoutes {
+    private static final String CBOR = "application/cbor";
+    private static final String SHARD = "/v1/backup/shards/{shard}";
+    private static final long MAX_HOLD_SECONDS = 600;
+    private static final Parameter NODE = Parameter.required("node", "The node whose replica is read.");
+
+    private final NodeServices node;
+
+    record Holders(List<Integer> nodes) {}
+
+    record Logged(long index) {}
+
+    record Hold(@Nullable Long seconds) {}
+
+    record GapView(
+            String oldClusterId,
+            Instant completeThrough,
+            @Nullable String acceptedBy) {}
+
+    record Acceptance(@Nullable String completeThrough) {}
+
+    public BackupRoutes(NodeServices node) {
+        this.node = node;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.get("/v1/backup/spec", "What was fixed at the cluster's creation, its secret hash key included")
+                        .audited()
+                        .to(CBOR, _ -> CompletableFuture.completedFuture(cbor(node.spec()))),
+                Route.post("/v1/backup/hold", "Make the click shards keep the batches they deliver, for some seconds")
+                        .takes(Hold.class)
+                        .json(Hold.class, this::hold),
+                Route.get(SHARD, "The nodes that serve a shard")
+                        .json(
+                                Holders.class,
+                                call -> CompletableFuture.completedFuture(
+                                        new Holders(node.shards().servingNodes(shard(call))))),
+                Route.post(SHARD + "/checkpoint", "Make a shard's replicas take a checkpoint")
+                        .json(
+                                Logged.class,
+                                call -> node.ask(shard(call), new SaveCheckpoint())
+                                        .thenApply(logged -> new Logged(logged.index()))),
+                Route.get(SHARD + "/checkpoint", "One replica's latest checkpoint")
+                        .query(NODE)
+                        .to(CBOR, call -> replica(call).checkpoint().thenApply(BackupRoutes::cbor)),
+                Route.get(SHARD + "/files/{name}", "One mebibyte of a file that a checkpoint names")
+                        .query(
+                                NODE,
+                                Parameter.required("size", "The whole file's size in bytes."),
+                                Parameter.required("piece", "Which mebibyte, from 1."))
+                        .to("application/octet-stream", this::piece),
+                Route.get("/v1/gap", "Up to when a restored cluster is complete")
+                        .json(
+                                GapView.class,
+                                _ -> node.ask(ShardId.CONTROL, new Gap.Read()).thenApply(BackupRoutes::view)),
+                Route.post("/v1/gap", "Accept a restored cluster's gap, so that it seals again")
+                        .audited()
+                        .takes(Acceptance.class)
+                        .json(GapView.class, this::accept));
+    }
+
+    private CompletableFuture<Hold> hold(Call call) {
+        Hold hold = call.json(Hold.class);
+        Long seconds = hold.seconds();
+        if (seconds == null || seconds < 0 || seconds > MAX_HOLD_SECONDS) {
+            throw Problem.invalid("seconds must be from 0 to " + MAX_HOLD_SECONDS);
+        }
+        return Futures.each(
+                        node.spec().shards(ShardId.Kind.CLICK),
+                        shard -> node.ask(shard, new HoldBatches(seconds * 1000)))
+                .thenApply(_ -> hold);
+    }
+
+    private CompletableFuture<Reply> piece(Call call) {
+        long sizeBytes = call.id("size");
+        long piece = call.id("piece");
+        if (piece > Math.ceilDiv(sizeBytes, RemoteReplica.PIECE_BYTES)) {
+            throw Problem.invalid("piece is past the end of the file");
+        }
+        return replica(call)
+                .piece(call.text("name"), sizeBytes, (piece - 1) * RemoteReplica.PIECE_BYTES)
+                .thenApply(bytes -> Reply.of(200, "application/octet-stream", bytes));
+    }
+
+    private CompletableFuture<GapView> accept(Call call) {
+        String time =
+                Values.required("complete_through", call.json(Acceptance.class).completeThrough());
+        long throughMs = Values.timeMs("complete_through", time);
+        call.noteForAudit("complete through " + Instant.ofEpochMilli(throughMs));
+        return node.ask(ShardId.CONTROL, new Gap.Accept(throughMs, call.caller().name()))
+                .thenApply(BackupRoutes::view);
+    }
+
+    private RemoteReplica replica(Call call) {
+        return new RemoteReplica(node.shards(), shard(call), (int) Math.min(call.id("node"), Integer.MAX_VALUE));
+    }
+
+    private ShardId shard(Call call) {
+        return node.shardNamed(call.text("shard"), node.spec().allShards());
+    }
+
+    private static GapView view(Gap gap) {
+        return new GapView(gap.oldClusterId(), Instant.ofEpochMilli(gap.completeThroughMs()), gap.acceptedBy());
+    }
+
+    private static Reply cbor(Object value) {
+        return Reply.of(200, CBOR, Wire.encode(value));
+    }
+}

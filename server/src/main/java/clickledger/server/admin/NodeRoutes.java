@@ -1,0 +1,159 @@
+package clickledger.server.admin;
+
+import clickledger.cluster.config.SettingText;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
+import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.replica.ShardId;
+import clickledger.server.http.Call;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Route;
+import clickledger.server.http.Values;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Adds, drains, removes and replaces nodes. A change is answered once it is decided; the replicas move afterwards. */
+public final class NodeRoutes {
+    private static final Pattern URL = Pattern.compile("https?://[\\w.:\\[\\]-]{1,255}");
+    private static final Pattern ZONE = Pattern.compile("[\\w.-]{1,64}");
+    private static final int MAX_REPLICAS = 7;
+
+    private final NodeServices node;
+
+    /**
+     * The nodes, and how far the shards are from where they ought to be.
+     *
+     * @param settled whether every shard is in place, and no node is still leaving
+     */
+    record Nodes(long version, int replicas, boolean settled, List<NodeInfo> nodes, List<ShardPlace> shards) {}
+
+    record NodeInfo(int id, String url, String peerAddress, String zone, Roster.Duty duty, Peers.State state) {}
+
+    record ShardPlace(String shard, List<Integer> voters, List<Integer> target, boolean inPlace) {}
+
+    record Address(
+            @Nullable String peerAddress,
+            @Nullable String url,
+            @Nullable String zone) {}
+
+    record DutySetting(@Nullable String duty) {}
+
+    record ReplicaCount(@Nullable Integer replicas) {}
+
+    public NodeRoutes(NodeServices node) {
+        this.node = node;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.get("/v1/nodes", "The nodes, and where each shard's replicas are and ought to be")
+                        .json(Nodes.class, _ -> make(new RosterChange.Read())),
+                Route.post("/v1/nodes", "Add a node")
+                        .audited()
+                        .takes(Address.class)
+                        .json(Nodes.class, call -> audited(call, address(call))),
+                Route.post("/v1/nodes/{node}/address", "Give a node's place to another machine")
+                        .audited()
+                        .takes(Address.class)
+                        .json(Nodes.class, this::readdress),
+                Route.post("/v1/nodes/{node}/duty", "Make a node active, drained or leaving")
+                        .audited()
+                        .takes(DutySetting.class)
+                        .json(Nodes.class, this::assign),
+                Route.post("/v1/replicas", "Set how many replicas each shard has")
+                        .audited()
+                        .takes(ReplicaCount.class)
+                        .json(Nodes.class, this::setReplicas));
+    }
+
+    private CompletableFuture<Nodes> readdress(Call call) {
+        RosterChange.Add to = address(call);
+        return audited(call, new RosterChange.Readdress(nodeId(call), to.peerAddress(), to.url(), to.zone()));
+    }
+
+    private CompletableFuture<Nodes> assign(Call call) {
+        String duty = Values.required("duty", call.json(DutySetting.class).duty());
+        return audited(call, new RosterChange.Assign(nodeId(call), Values.choice("duty", duty, Roster.Duty.class)));
+    }
+
+    private CompletableFuture<Nodes> setReplicas(Call call) {
+        Integer replicas = call.json(ReplicaCount.class).replicas();
+        if (replicas == null || replicas < 3 || replicas > MAX_REPLICAS) {
+            throw Problem.invalid("replicas must be from 3 to " + MAX_REPLICAS);
+        }
+        return audited(call, new RosterChange.SetReplicas(replicas));
+    }
+
+    private static int nodeId(Call call) {
+        return (int) Math.min(call.id("node"), Integer.MAX_VALUE);
+    }
+
+    private static RosterChange.Add address(Call call) {
+        Address address = call.json(Address.class);
+        String peerAddress = Values.required("peer_address", address.peerAddress());
+        try {
+            SettingText.address(peerAddress);
+        } catch (IllegalArgumentException _) {
+            throw Problem.invalid("peer_address must be like host:7450");
+        }
+        String url = Values.required("url", address.url());
+        if (!URL.matcher(url).matches()) {
+            throw Problem.invalid("url must be like https://host:7400");
+        }
+        if (address.zone() != null && !ZONE.matcher(address.zone()).matches()) {
+            throw Problem.invalid("zone must be 1 to 64 letters, digits and ._-");
+        }
+        return new RosterChange.Add(peerAddress, url, address.zone());
+    }
+
+    private CompletableFuture<Nodes> audited(Call call, RosterChange change) {
+        call.noteForAudit(change.toString());
+        return make(change);
+    }
+
+    private CompletableFuture<Nodes> make(RosterChange change) {
+        return node.ask(ShardId.CONTROL, change).thenApply(this::view);
+    }
+
+    private Nodes view(Roster roster) {
+        List<NodeView> heard = node.nodes().get();
+        List<ShardPlace> shards =
+                roster.targets().stream().map(target -> place(target, heard)).toList();
+        boolean settled = shards.stream().allMatch(ShardPlace::inPlace)
+                && roster.seats().stream().noneMatch(seat -> seat.duty() == Roster.Duty.LEAVING);
+        List<NodeInfo> nodes =
+                roster.seats().stream().map(seat -> info(seat, heard)).toList();
+        return new Nodes(roster.version(), roster.replicas(), settled, nodes, shards);
+    }
+
+    private static NodeInfo info(Roster.Seat seat, List<NodeView> heard) {
+        var member = seat.member();
+        Peers.State state = heard.stream()
+                .filter(view -> view.member().equals(member))
+                .map(NodeView::state)
+                .findAny()
+                .orElse(Peers.State.DOWN);
+        return new NodeInfo(member.id(), member.url(), member.peerAddress(), member.zone(), seat.duty(), state);
+    }
+
+    private static ShardPlace place(Roster.Target target, List<NodeView> heard) {
+        List<Integer> voters = heard.stream()
+                .flatMap(view -> view.replicas().stream())
+                .filter(replica -> replica.leading() && replica.shard().equals(target.shard()))
+                .max(Comparator.comparingLong(ReplicaReport::term))
+                .map(ReplicaReport::voters)
+                .orElse(List.of());
+        return new ShardPlace(
+                target.shard().toString(),
+                voters,
+                target.nodes(),
+                Set.copyOf(voters).equals(Set.copyOf(target.nodes())));
+    }
+}

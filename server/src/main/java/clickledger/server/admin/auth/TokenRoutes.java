@@ -1,0 +1,172 @@
+package clickledger.server.admin.auth;
+
+import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenRequests;
+import clickledger.server.http.Call;
+import clickledger.server.http.Caller;
+import clickledger.server.http.Cursors;
+import clickledger.server.http.Id;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Route;
+import clickledger.server.http.Values;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, lists and revokes tokens. A secret is shown once, by the node that made it, and goes nowhere else. */
+public final class TokenRoutes {
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
+    private static final long REFRESH_TIMEOUT_MS = 1_000;
+
+    private final NodeServices node;
+
+    record TokenInfo(
+            String name,
+            Role role,
+            @Nullable Id advertiserId,
+            Instant createdAt,
+            String createdBy,
+            @Nullable Instant revokedAt,
+            @Nullable String revokedBy) {
+
+        static TokenInfo of(Token token) {
+            Token.Act revoked = token.revoked();
+            return new TokenInfo(
+                    token.name(),
+                    token.role(),
+                    idOrNull(token.advertiserId()),
+                    Instant.ofEpochMilli(token.created().atMs()),
+                    token.created().by(),
+                    revoked == null ? null : Instant.ofEpochMilli(revoked.atMs()),
+                    revoked == null ? null : revoked.by());
+        }
+    }
+
+    /** The nodes in {@code unreachedNodes} learn of the change within seconds of reaching the control shard. */
+    record CreatedToken(String token, @JsonUnwrapped TokenInfo info, List<Integer> unreachedNodes) {}
+
+    record RevokedToken(@JsonUnwrapped TokenInfo info, List<Integer> unreachedNodes) {}
+
+    record Tokens(List<TokenInfo> tokens, @Nullable String nextCursor) {}
+
+    record TokenCursor(String afterName) {}
+
+    record Identity(String name, Role role, @Nullable Id advertiserId) {}
+
+    /** A request for a token, as the API description shows it. */
+    record NewToken(String name, Role role, @Nullable Id advertiserId) {}
+
+    /** The same, as it is read. */
+    record NewTokenText(
+            @Nullable String name,
+            @Nullable String role,
+            @Nullable String advertiserId) {}
+
+    public TokenRoutes(NodeServices node, TokenCache cache) {
+        this.node = node;
+        node.transport().serve(TokenCache.Refresh.class, (_, _) -> cache.refresh());
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.post("/v1/tokens", "Create a token, and show its secret this once")
+                        .audited()
+                        .takes(NewToken.class)
+                        .json(CreatedToken.class, this::create),
+                Route.get("/v1/tokens", "The tokens, revoked ones too, in order of name")
+                        .paged()
+                        .json(Tokens.class, this::list),
+                Route.delete("/v1/tokens/{name}", "Revoke a token for good")
+                        .audited()
+                        .json(RevokedToken.class, this::revoke),
+                Route.get("/v1/whoami", "The name and role of the caller's token")
+                        .allow(Role.values())
+                        .json(Identity.class, call -> CompletableFuture.completedFuture(identity(call.caller()))));
+    }
+
+    private CompletableFuture<CreatedToken> create(Call call) {
+        NewTokenText wanted = call.json(NewTokenText.class);
+        String name = checkedName(Values.required("name", wanted.name()));
+        Role role = Values.choice("role", Values.required("role", wanted.role()), Role.class);
+        if ((role == Role.ADVERTISER) != (wanted.advertiserId() != null)) {
+            throw Problem.invalid("advertiser_id is needed for the role advertiser, and allowed for no other");
+        }
+        Long advertiserId = wanted.advertiserId() == null ? null : Values.id("advertiser_id", wanted.advertiserId());
+        call.noteForAudit(
+                "name " + name + ", role " + Values.nameOf(role) + (advertiserId == null ? "" : " " + advertiserId));
+        String secret = Secrets.create();
+        String sha256 = HexFormat.of().formatHex(Secrets.sha256(secret));
+        TokenRequests.Create create = new TokenRequests.Create(
+                name, role, advertiserId, sha256, call.caller().name());
+        return node.ask(ShardId.CONTROL, create)
+                .thenCompose(token -> tellAllNodes()
+                        .thenApply(unreached -> new CreatedToken(secret, TokenInfo.of(token), unreached)));
+    }
+
+    private CompletableFuture<RevokedToken> revoke(Call call) {
+        String name = checkedName(call.text("name"));
+        call.noteForAudit("name " + name);
+        return node.ask(
+                        ShardId.CONTROL,
+                        new TokenRequests.Revoke(name, call.caller().name()))
+                .thenCompose(token ->
+                        tellAllNodes().thenApply(unreached -> new RevokedToken(TokenInfo.of(token), unreached)));
+    }
+
+    private CompletableFuture<Tokens> list(Call call) {
+        TokenCursor cursor = call.cursor(TokenCursor.class);
+        return node.ask(
+                        ShardId.CONTROL,
+                        new TokenRequests.ListTokens(cursor == null ? "" : cursor.afterName(), call.limit()))
+                .thenApply(page -> new Tokens(
+                        page.tokens().stream().map(TokenInfo::of).toList(),
+                        page.more()
+                                ? Cursors.encode(
+                                        new TokenCursor(page.tokens().getLast().name()))
+                                : null));
+    }
+
+    /** Gives the nodes that did not confirm. */
+    private CompletableFuture<List<Integer>> tellAllNodes() {
+        Set<Integer> unreached = new ConcurrentSkipListSet<>();
+        CompletableFuture<?>[] told = node.nodes().get().stream()
+                .map(view -> view.member().id())
+                .map(id -> node.shards()
+                        .callNode(id, new TokenCache.Refresh(), REFRESH_TIMEOUT_MS)
+                        .handle((_, failure) -> failure != null && unreached.add(id)))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(told).thenApply(_ -> List.copyOf(unreached));
+    }
+
+    /** The name of a token that can be created or revoked. */
+    public static String checkedName(String name) {
+        if (Secrets.couldBeOne(name)) {
+            throw Problem.invalid("name looks like a token's secret; give its name, which GET /v1/whoami shows");
+        }
+        if (!NAME.matcher(name).matches()) {
+            throw Problem.invalid("name must be 1 to 64 letters, digits and ._@-, and start with a letter or a digit");
+        }
+        if (name.equals(TokenCache.ADMIN)) {
+            throw Problem.conflict(
+                    "the token named admin is part of the nodes' configuration; revoke it with the setting admin.token");
+        }
+        return name;
+    }
+
+    private static Identity identity(Caller caller) {
+        return new Identity(caller.name(), caller.role(), idOrNull(caller.advertiserId()));
+    }
+
+    private static @Nullable Id idOrNull(@Nullable Long id) {
+        return id == null ? null : new Id(id);
+    }
+}

@@ -1,0 +1,166 @@
+package clickledger.server.admin.health;
+
+import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.PeriodStatus;
+import clickledger.core.time.SetClock;
+import clickledger.core.tokens.Role;
+import clickledger.server.admin.auth.TokenCache;
+import clickledger.server.billing.SealCache;
+import clickledger.server.http.Call;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Route;
+import clickledger.server.http.Values;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as a whole: its status, this node's readiness, and the manual clock. */
+public final class ClusterRoutes {
+    private final NodeServices node;
+    private final SealCache seals;
+    private final TokenCache tokens;
+
+    /**
+     * The cluster as one node sees it. What needs a shard that doesn't answer is null.
+     *
+     * @param node the node that answered
+     * @param watermark the lowest of all ledger shards
+     */
+    record Status(
+            @Nullable Instant now,
+            @Nullable Instant watermark,
+            int node,
+            String clusterId,
+            boolean manualClock,
+            int clickShards,
+            int ledgerShards,
+            Billing billing,
+            @Nullable NextSeal nextSeal,
+            List<Node> nodes,
+            List<Shard> shards) {}
+
+    record Billing(String zone, long graceMs, String currency, int currencyDigits, LocalDate firstPeriod) {
+        static Billing of(ClusterSpec spec) {
+            return new Billing(
+                    spec.calendar().zone(),
+                    spec.calendar().graceMs(),
+                    spec.currency(),
+                    spec.currencyDigits(),
+                    LocalDate.ofEpochDay(spec.firstPeriod()));
+        }
+    }
+
+    /** The oldest period that is not sealed. */
+    record NextSeal(LocalDate period, PeriodStatus.State state, Instant cut, List<String> waitingFor) {}
+
+    record Node(int id, Peers.State state, String url, String zone) {
+        static Node of(NodeView view) {
+            return new Node(
+                    view.member().id(),
+                    view.state(),
+                    view.member().url(),
+                    view.member().zone());
+        }
+    }
+
+    /** Only a ledger shard has a watermark. */
+    record Shard(
+            String shard,
+            @JsonUnwrapped ShardView replicas,
+            @Nullable Instant watermark) {}
+
+    record Readiness(boolean ready) {}
+
+    record ClockSetting(@Nullable String now) {}
+
+    record Clock(Instant now) {}
+
+    public ClusterRoutes(NodeServices node, SealCache seals, TokenCache tokens) {
+        this.node = node;
+        this.tokens = tokens;
+        this.seals = seals;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.get("/v1/status", "Time, watermark, nodes and shards; answered without a quorum too")
+                        .allow(Role.values())
+                        .json(Status.class, _ -> Survey.progress(node, seals).thenApply(this::status)),
+                Route.get("/health/ready", "Whether this node should be sent requests")
+                        .open()
+                        .json(Readiness.class, _ -> CompletableFuture.completedFuture(readiness())),
+                Route.post("/v1/clock", "Move a manual clock forward")
+                        .audited()
+                        .takes(Clock.class)
+                        .json(Clock.class, this::setClock));
+    }
+
+    private Status status(Survey.Progress progress) {
+        ClusterSpec spec = node.spec();
+        Map<ShardId, Instant> watermarks = new HashMap<>();
+        progress.ledgers()
+                .forEach((shard, ledger) -> watermarks.put(shard, Instant.ofEpochMilli(ledger.watermarkMs())));
+        return new Status(
+                progress.nowMs() == null ? null : Instant.ofEpochMilli(progress.nowMs()),
+                watermarks.size() == spec.ledgerShards() ? Collections.min(watermarks.values()) : null,
+                node.self(),
+                spec.clusterId(),
+                spec.manualClock(),
+                spec.clickShards(),
+                spec.ledgerShards(),
+                Billing.of(spec),
+                progress.nextSeal() == null ? null : nextSeal(progress.nextSeal()),
+                progress.nodes().stream().map(Node::of).toList(),
+                spec.allShards().stream()
+                        .map(shard -> new Shard(
+                                shard.toString(), ShardView.of(shard, progress.nodes()), watermarks.get(shard)))
+                        .toList());
+    }
+
+    private NextSeal nextSeal(PeriodStatus status) {
+        return new NextSeal(
+                LocalDate.ofEpochDay(status.period()),
+                status.state(),
+                Instant.ofEpochMilli(node.spec().calendar().cutMs(status.period())),
+                status.waitingFor());
+    }
+
+    /** Asks only after this node's own shards, so that one shard's trouble doesn't unlist a large cluster's nodes. */
+    private Readiness readiness() {
+        List<NodeView> nodes = node.nodes().get();
+        NodeView own = nodes.stream()
+                .filter(view -> view.member().id() == node.self() && view.state() == Peers.State.READY)
+                .findAny()
+                .orElseThrow(() -> Problem.unavailable("this node is catching up"));
+        for (ReplicaReport replica : own.replicas()) {
+            if (ShardView.of(replica.shard(), nodes).leader() == null) {
+                throw Problem.unavailable(replica.shard() + " has no leader in reach");
+            }
+        }
+        if (!tokens.isLoaded()) {
+            throw Problem.unavailable("this node has not got the tokens from the control shard yet");
+        }
+        return new Readiness(true);
+    }
+
+    private CompletableFuture<Clock> setClock(Call call) {
+        if (!node.spec().manualClock()) {
+            throw Problem.conflict("this cluster runs on the real clock; only one made with --manual-clock can be set");
+        }
+        long nowMs = Values.timeMs(
+                "now", Values.required("now", call.json(ClockSetting.class).now()));
+        call.noteForAudit("now " + Instant.ofEpochMilli(nowMs));
+        return node.ask(ShardId.CONTROL, new SetClock(nowMs)).thenApply(_ -> new Clock(Instant.ofEpochMilli(nowMs)));
+    }
+}

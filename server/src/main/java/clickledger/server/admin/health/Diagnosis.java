@@ -1,0 +1,199 @@
+package clickledger.server.admin.health;
+
+import clickledger.cluster.host.HostReport;
+import clickledger.cluster.net.Peers;
+import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.PeriodStatus;
+import clickledger.server.ingest.GatewayReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Answers an operator's four questions from a survey. Each problem is a sentence that names the shard or node. */
+final class Diagnosis {
+    /** Twice the promised freshness. */
+    private static final long MAX_LAG_MS = 30_000;
+    /** A shard stamps a tick twice a second, and the survey itself takes up to one. */
+    private static final long MAX_SILENCE_MS = 5_000;
+    /** Twice what a full-size day may take. */
+    private static final long MAX_SEAL_DELAY_MS = 30 * 60_000;
+
+    private static final int MAX_NAMED_FILES = 3;
+
+    private final Survey.Progress progress;
+    private final Survey.Details details;
+
+    enum Question {
+        ACCEPTING,
+        REPLICATED,
+        FRESH,
+        SEALING
+    }
+
+    record Check(Question name, boolean ok, List<String> problems) {
+        Check(Question name, List<String> problems) {
+            this(name, problems.isEmpty(), problems);
+        }
+    }
+
+    private Diagnosis(Survey survey) {
+        progress = survey.progress();
+        details = survey.details();
+    }
+
+    static List<Check> of(Survey survey) {
+        Diagnosis diagnosis = new Diagnosis(survey);
+        return List.of(
+                new Check(Question.ACCEPTING, diagnosis.accepting()),
+                new Check(Question.REPLICATED, diagnosis.replicated()),
+                new Check(Question.FRESH, diagnosis.fresh()),
+                new Check(Question.SEALING, diagnosis.sealing()));
+    }
+
+    private List<String> accepting() {
+        List<String> problems = new ArrayList<>();
+        for (ShardId shard : progress.spec().shards(ShardId.Kind.CLICK)) {
+            ClickShardStatus status = details.clicks().get(shard);
+            if (status == null || !status.leading()) {
+                problems.add(leaderless(shard));
+            } else if (status.refusing() != null) {
+                problems.add(shard + " refuses writes: it " + status.refusing());
+            } else if (behindMs(status.stampMs()) > MAX_SILENCE_MS) {
+                problems.add(shard + " has stored nothing for " + inWords(behindMs(status.stampMs())));
+            }
+        }
+        for (Peers.NodeView node : progress.nodes()) {
+            GatewayReport gateway = details.gateways().get(node.member().id());
+            if (gateway != null && gateway.refusing()) {
+                problems.add("node " + node.member().id() + " refuses writes, because the click shards don't keep up");
+            }
+        }
+        return problems;
+    }
+
+    private List<String> replicated() {
+        List<String> problems = new ArrayList<>();
+        progress.nodes().forEach(node -> addNodeProblems(node, problems));
+        // Shards that lack the same replicas are named together, or one dead node would fill a screen.
+        progress.spec().allShards().stream()
+                .collect(Collectors.groupingBy(this::shortfall, TreeMap::new, Collectors.toList()))
+                .forEach((shortfall, shards) -> {
+                    if (!shortfall.isEmpty()) {
+                        problems.add(shortfall + ": " + listed(shards));
+                    }
+                });
+        return problems;
+    }
+
+    private void addNodeProblems(Peers.NodeView view, List<String> problems) {
+        String node = "node " + view.member().id();
+        switch (view.state()) {
+            case DOWN -> problems.add(node + " is down");
+            case CATCHING_UP -> problems.add(node + " is catching up");
+            case READY -> {}
+        }
+        HostReport host = details.hosts().get(view.member().id());
+        if (host == null) {
+            // Its last heartbeat outlives it, and a rolling restart must not take that for its return.
+            if (view.state() == Peers.State.READY) {
+                problems.add(node + " doesn't answer");
+            }
+            return;
+        }
+        if (host.diskLow()) {
+            problems.add(node + " has " + (host.diskFreeBytes() >> 20) + " MiB of disk left, and disk.reserve is "
+                    + (host.diskReserveBytes() >> 20) + " MiB");
+        }
+        if (!host.clockAgrees() && !progress.spec().manualClock()) {
+            problems.add(node + " can't lead, because its clock is more than 2 s from the others'");
+        }
+        List<String> damaged = host.damagedFiles();
+        if (!damaged.isEmpty()) {
+            problems.add(node + " has damaged files that no replica in reach can repair: "
+                    + listed(damaged.subList(0, Math.min(MAX_NAMED_FILES, damaged.size())))
+                    + (damaged.size() > MAX_NAMED_FILES ? " and more" : ""));
+        }
+    }
+
+    /** Empty if the shard has all its replicas. A voter that is being added or removed is no shortfall. */
+    private String shortfall(ShardId shard) {
+        ShardView view = ShardView.of(shard, progress.nodes());
+        int wanted =
+                details.replicas() != null ? details.replicas() : view.voters().size();
+        if (view.servingVoters() == 0) {
+            return "no replica serves";
+        }
+        return view.servingVoters() < wanted
+                ? "only " + view.servingVoters() + " of " + wanted + " replicas serve"
+                : "";
+    }
+
+    private List<String> fresh() {
+        List<String> problems = new ArrayList<>();
+        for (ShardId shard : progress.spec().shards(ShardId.Kind.LEDGER)) {
+            CountReads.Status status = progress.ledgers().get(shard);
+            if (status == null) {
+                problems.add(leaderless(shard));
+            } else if (behindMs(status.watermarkMs()) > MAX_LAG_MS) {
+                problems.add(
+                        shard + " is " + inWords(behindMs(status.watermarkMs())) + " behind, " + heldBackBy(status));
+            }
+        }
+        return problems;
+    }
+
+    private String heldBackBy(CountReads.Status ledger) {
+        List<ShardId> sources = new ArrayList<>();
+        for (int source = 0; source < ledger.sources().size(); source++) {
+            if (behindMs(ledger.sources().get(source).throughMs()) > MAX_LAG_MS / 2) {
+                sources.add(ShardId.click(source));
+            }
+        }
+        return sources.isEmpty()
+                ? "with revisions waiting to be published"
+                : "waiting for batches from " + listed(sources);
+    }
+
+    private List<String> sealing() {
+        PeriodStatus next = progress.nextSeal();
+        if (next == null) {
+            return List.of(leaderless(ShardId.CONTROL));
+        }
+        long delayMs = behindMs(progress.spec().calendar().cutMs(next.period()));
+        return delayMs <= MAX_SEAL_DELAY_MS
+                ? List.of()
+                : List.of(BillingCalendar.name(next.period()) + " is " + inWords(delayMs)
+                        + " past its cut, and waits for " + String.join("; ", next.waitingFor()));
+    }
+
+    private String leaderless(ShardId shard) {
+        ShardView view = ShardView.of(shard, progress.nodes());
+        if (view.leader() != null) {
+            return shard + " doesn't answer; node " + view.leader() + " leads it";
+        }
+        List<Integer> missing = view.voters().stream()
+                .filter(voter -> !view.serving().contains(voter))
+                .sorted()
+                .toList();
+        return shard + " has no leader"
+                + (missing.isEmpty() ? "" : "; it lacks node" + (missing.size() > 1 ? "s " : " ") + listed(missing));
+    }
+
+    /** Zero if the cluster time is unknown, which is reported as a problem of its own. */
+    private long behindMs(long timeMs) {
+        return progress.nowMs() == null ? 0 : progress.nowMs() - timeMs;
+    }
+
+    private static String inWords(long ms) {
+        long seconds = ms / 1_000;
+        return seconds < 180 ? seconds + " s" : seconds / 60 + " min";
+    }
+
+    private static String listed(List<?> things) {
+        return things.stream().map(Object::toString).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,185 @@
+package clickledger.server.admin.health;
+
+import clickledger.cluster.host.HostReport;
+import clickledger.cluster.net.Peers;
+import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.replica.ShardId;
+import clickledger.server.billing.SealCache;
+import clickledger.server.http.Id;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Route;
+import clickledger.server.ingest.GatewayReport;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's view of the cluster, as one node sees it. What is out of reach is null.
+ *
+ * @param measuredAt real time, by which the differences between two answers' totals become rates
+ */
+public record Health(
+        boolean healthy,
+        int node,
+        @Nullable Instant now,
+        Instant measuredAt,
+        List<Diagnosis.Check> checks,
+        List<NodeHealth> nodes,
+        List<ClickShard> clickShards,
+        List<LedgerShard> ledgerShards,
+        List<HotAd> hotAds) {
+
+    record NodeHealth(
+            int id,
+            Peers.State state,
+            String url,
+            String zone,
+            @Nullable Long diskFreeBytes,
+            @Nullable Boolean diskLow,
+            @Nullable Boolean clockAgrees,
+            @Nullable Long refusedRequests) {
+
+        static NodeHealth of(Peers.NodeView view, @Nullable HostReport host, @Nullable GatewayReport gateway) {
+            return new NodeHealth(
+                    view.member().id(),
+                    view.state(),
+                    view.member().url(),
+                    view.member().zone(),
+                    host == null ? null : host.diskFreeBytes(),
+                    host == null ? null : host.diskLow(),
+                    host == null ? null : host.clockAgrees(),
+                    gateway == null ? null : gateway.refusedRequests());
+        }
+    }
+
+    record ClickShard(
+            String shard,
+            @Nullable Integer leader,
+            @Nullable ClickFigures figures) {}
+
+    record ClickFigures(
+            @JsonUnwrapped ClickShardStatus.Counters counters,
+            long refusedItems,
+            long outboxBytes,
+            long unarchivedSegments,
+            long lastCheckpointMs,
+            Instant stamp,
+            @Nullable String refusing) {
+
+        static ClickFigures of(ClickShardStatus status) {
+            return new ClickFigures(
+                    status.counters(),
+                    status.refusedItems(),
+                    status.outboxBytes(),
+                    status.unarchivedSegments(),
+                    status.lastCheckpointMs(),
+                    Instant.ofEpochMilli(status.stampMs()),
+                    status.refusing());
+        }
+    }
+
+    record LedgerShard(
+            String shard,
+            @Nullable Integer leader,
+            @Nullable LedgerFigures figures) {}
+
+    record LedgerFigures(
+            Instant watermark,
+            @Nullable Long lagMs,
+            long entries,
+            long pendingBytes,
+            long appliedBytes,
+            long storedBytes,
+            long lastCheckpointMs) {
+        static LedgerFigures of(CountReads.Status status, @Nullable Long nowMs) {
+            return new LedgerFigures(
+                    Instant.ofEpochMilli(status.watermarkMs()),
+                    nowMs == null ? null : Math.max(0, nowMs - status.watermarkMs()),
+                    status.entries(),
+                    status.pendingBytes(),
+                    status.appliedDeltaBytes(),
+                    status.storedBytes(),
+                    status.lastCheckpointMs());
+        }
+    }
+
+    /** An ad that some click shards sum before sending. Its share of all recent clicks is estimated from theirs. */
+    record HotAd(Id advertiserId, Id adId, double share, List<Salt> salts) {}
+
+    /** A click shard that keeps a partial count of a hot ad, and the ad's share of that shard's clicks. */
+    record Salt(String shard, double share) {}
+
+    private record Ad(long advertiserId, long adId) {}
+
+    public static Route route(NodeServices node, SealCache seals) {
+        return Route.get(
+                        "/v1/health", "Whether the cluster is accepting, replicated, fresh and sealing, and if not why")
+                .json(Health.class, _ -> Survey.take(node, seals).thenApply(survey -> of(survey, node.self())));
+    }
+
+    static Health of(Survey survey, int self) {
+        List<Diagnosis.Check> checks = Diagnosis.of(survey);
+        Long nowMs = survey.progress().nowMs();
+        return new Health(
+                checks.stream().allMatch(Diagnosis.Check::ok),
+                self,
+                nowMs == null ? null : Instant.ofEpochMilli(nowMs),
+                Instant.ofEpochMilli(System.currentTimeMillis()),
+                checks,
+                survey.progress().nodes().stream()
+                        .map(view -> NodeHealth.of(
+                                view,
+                                survey.details().hosts().get(view.member().id()),
+                                survey.details().gateways().get(view.member().id())))
+                        .toList(),
+                survey.progress().spec().shards(ShardId.Kind.CLICK).stream()
+                        .map(shard -> clickShard(shard, survey))
+                        .toList(),
+                survey.progress().spec().shards(ShardId.Kind.LEDGER).stream()
+                        .map(shard -> ledgerShard(shard, survey.progress()))
+                        .toList(),
+                hotAds(survey));
+    }
+
+    private static ClickShard clickShard(ShardId shard, Survey survey) {
+        ClickShardStatus status = survey.details().clicks().get(shard);
+        return new ClickShard(
+                shard.toString(),
+                ShardView.of(shard, survey.progress().nodes()).leader(),
+                status == null ? null : ClickFigures.of(status));
+    }
+
+    private static LedgerShard ledgerShard(ShardId shard, Survey.Progress progress) {
+        CountReads.Status status = progress.ledgers().get(shard);
+        return new LedgerShard(
+                shard.toString(),
+                ShardView.of(shard, progress.nodes()).leader(),
+                status == null ? null : LedgerFigures.of(status, progress.nowMs()));
+    }
+
+    private static List<HotAd> hotAds(Survey survey) {
+        Map<ShardId, ClickShardStatus> answered = survey.details().clicks();
+        Map<Ad, List<Salt>> salts = new LinkedHashMap<>();
+        for (ShardId shard : survey.progress().spec().shards(ShardId.Kind.CLICK)) {
+            ClickShardStatus status = answered.get(shard);
+            for (ClickShardStatus.HotAd hot : status == null ? List.<ClickShardStatus.HotAd>of() : status.hotAds()) {
+                salts.computeIfAbsent(new Ad(hot.advertiserId(), hot.adId()), _ -> new ArrayList<>())
+                        .add(new Salt(shard.toString(), hot.share()));
+            }
+        }
+        return salts.entrySet().stream()
+                .map(ad -> new HotAd(
+                        new Id(ad.getKey().advertiserId()),
+                        new Id(ad.getKey().adId()),
+                        ad.getValue().stream().mapToDouble(Salt::share).sum() / answered.size(),
+                        ad.getValue()))
+                .sorted(Comparator.comparingDouble(HotAd::share).reversed())
+                .toList();
+    }
+}

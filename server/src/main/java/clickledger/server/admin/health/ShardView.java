@@ -1,0 +1,38 @@
+package clickledger.server.admin.health;
+
+import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.replica.ShardId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's replicas by node id, from heartbeats. The leader and the voters are those of the highest term. */
+public record ShardView(@Nullable Integer leader, List<Integer> voters, List<Integer> serving) {
+    public static ShardView of(ShardId shard, List<NodeView> nodes) {
+        Integer leader = null;
+        long term = -1;
+        List<Integer> voters = List.of();
+        List<Integer> serving = new ArrayList<>();
+        for (NodeView view : nodes) {
+            for (ReplicaReport replica : view.replicas()) {
+                if (!replica.shard().equals(shard)) {
+                    continue;
+                }
+                if (replica.serving()) {
+                    serving.add(view.member().id());
+                }
+                if (replica.term() > term || (replica.term() == term && replica.leading())) {
+                    term = replica.term();
+                    voters = replica.voters();
+                    leader = replica.leading() ? view.member().id() : null;
+                }
+            }
+        }
+        return new ShardView(leader, voters, serving);
+    }
+
+    public int servingVoters() {
+        return (int) voters.stream().filter(serving::contains).count();
+    }
+}

@@ -1,0 +1,104 @@
+package clickledger.server.admin.health;
+
+import clickledger.cluster.host.HostReport;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
+import clickledger.cluster.net.Peers.NodeView;
+import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.PeriodStatus;
+import clickledger.core.time.GetClusterTime;
+import clickledger.server.billing.SealCache;
+import clickledger.server.http.NodeServices;
+import clickledger.server.ingest.GatewayReport;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node could find out about the cluster within a second. Whoever didn't answer is simply absent, because a
+ * survey is wanted most when there is no quorum.
+ */
+public record Survey(Progress progress, Details details) {
+    private static final long TIMEOUT_MS = 1_000;
+
+    /**
+     * How far the cluster has got.
+     *
+     * @param nowMs the cluster time; this node's own, if the clock is real and the control shard didn't answer
+     */
+    public record Progress(
+            ClusterSpec spec,
+            List<NodeView> nodes,
+            @Nullable Long nowMs,
+            @Nullable PeriodStatus nextSeal,
+            Map<ShardId, CountReads.Status> ledgers) {}
+
+    /**
+     * What each click shard and node says of itself.
+     *
+     * @param replicas how many each shard ought to have
+     */
+    public record Details(
+            @Nullable Integer replicas,
+            Map<ShardId, ClickShardStatus> clicks,
+            Map<Integer, HostReport> hosts,
+            Map<Integer, GatewayReport> gateways) {}
+
+    public static CompletableFuture<Survey> take(NodeServices node, SealCache seals) {
+        return progress(node, seals).thenCombine(details(node), Survey::new);
+    }
+
+    public static CompletableFuture<Progress> progress(NodeServices node, SealCache seals) {
+        var time = ifAnswered(ask(node, ShardId.CONTROL, new GetClusterTime()).thenApply(GetClusterTime.Now::nowMs));
+        var nextSeal = ifAnswered(seals.oldestUnsealed(TIMEOUT_MS));
+        var ledgers = fromEach(
+                node.spec().shards(ShardId.Kind.LEDGER), shard -> ask(node, shard, new CountReads.ReadStatus()));
+        return CompletableFuture.allOf(time, nextSeal, ledgers).thenApply(_ -> {
+            Long ownMs = node.spec().manualClock() ? null : System.currentTimeMillis();
+            return new Progress(
+                    node.spec(),
+                    node.nodes().get(),
+                    time.join().orElse(ownMs),
+                    nextSeal.join().orElse(null),
+                    ledgers.join());
+        });
+    }
+
+    private static CompletableFuture<Details> details(NodeServices node) {
+        List<Integer> ids =
+                node.nodes().get().stream().map(view -> view.member().id()).toList();
+        var replicas =
+                ifAnswered(ask(node, ShardId.CONTROL, new RosterChange.Read()).thenApply(Roster::replicas));
+        var clicks = fromEach(node.spec().shards(ShardId.Kind.CLICK), shard -> ask(node, shard, new ReadClickStatus()));
+        var hosts = fromEach(ids, id -> node.shards().callNode(id, new HostReport.Read(), TIMEOUT_MS));
+        var gateways = fromEach(ids, id -> node.shards().callNode(id, new GatewayReport.Read(), TIMEOUT_MS));
+        return CompletableFuture.allOf(replicas, clicks, hosts, gateways)
+                .thenApply(
+                        _ -> new Details(replicas.join().orElse(null), clicks.join(), hosts.join(), gateways.join()));
+    }
+
+    private static <R> CompletableFuture<R> ask(NodeServices node, ShardId shard, Request<R> request) {
+        return node.shards().callLeader(shard, request, TIMEOUT_MS);
+    }
+
+    private static <K, R> CompletableFuture<Map<K, R>> fromEach(List<K> keys, Function<K, CompletableFuture<R>> ask) {
+        Map<K, R> answers = new ConcurrentHashMap<>();
+        return CompletableFuture.allOf(keys.stream()
+                        .map(key -> ask.apply(key).thenAccept(answer -> answers.put(key, answer)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> answers);
+    }
+
+    private static <T> CompletableFuture<Optional<T>> ifAnswered(CompletableFuture<T> answer) {
+        return answer.thenApply(Optional::of).exceptionally(_ -> Optional.empty());
+    }
+}

@@ -1,0 +1,173 @@
+package clickledger.server.admin.metrics;
+
+import clickledger.cluster.host.HostReport;
+import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.time.GetClusterTime;
+import clickledger.server.admin.health.ShardView;
+import clickledger.server.billing.SealCache;
+import clickledger.server.http.NodeServices;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a node reports of its peers and its own replicas. Only its leader reports a ledger shard, and only the control
+ * shard's leader the time and the seals. A replica that doesn't answer is left out.
+ */
+final class ClusterMetrics {
+    private static final long TIMEOUT_MS = 1_000;
+
+    private final NodeServices node;
+    private final SealCache seals;
+    private final Samples samples = new Samples();
+
+    private ClusterMetrics(NodeServices node, SealCache seals) {
+        this.node = node;
+        this.seals = seals;
+    }
+
+    static CompletableFuture<Samples> gather(NodeServices node, SealCache seals) {
+        ClusterMetrics metrics = new ClusterMetrics(node, seals);
+        List<CompletableFuture<?>> asked = new ArrayList<>();
+        List<Peers.NodeView> nodes = node.nodes().get();
+        for (Peers.NodeView view : nodes) {
+            metrics.peer(view);
+            if (view.member().id() == node.self()) {
+                view.replicas().forEach(replica -> asked.add(metrics.replica(replica)));
+            }
+        }
+        asked.add(node.shards()
+                .callNode(node.self(), new HostReport.Read(), TIMEOUT_MS)
+                .thenAccept(metrics::host));
+        node.spec().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
+        return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> metrics.samples);
+    }
+
+    private void peer(Peers.NodeView view) {
+        Labels peer = Labels.of("node", Integer.toString(view.member().id()));
+        samples.gauge("node_up", "Whether the node answers this one.", peer, flag(view.state() != Peers.State.DOWN));
+        samples.gauge(
+                "node_ready", "Whether all the node's replicas serve.", peer, flag(view.state() == Peers.State.READY));
+    }
+
+    private void host(HostReport host) {
+        Labels none = Labels.EMPTY;
+        samples.gauge("disk_free_bytes", "Free space on the data disk.", none, host.diskFreeBytes());
+        samples.gauge("disk_reserve_bytes", "Below this, writes are refused.", none, host.diskReserveBytes());
+        samples.counter("replica_failures", "Replicas that stopped by an error.", none, host.replicaFailures());
+        samples.counter("repaired_files", "Damaged files copied again from a peer.", none, host.repairedFiles());
+        samples.gauge(
+                "damaged_files",
+                "Files that no peer could repair.",
+                none,
+                host.damagedFiles().size());
+        if (!node.spec().manualClock()) {
+            samples.gauge("clock_agrees", "Whether it is within 2 s of most nodes'.", none, flag(host.clockAgrees()));
+        }
+    }
+
+    private void group(ShardId id, ShardView view) {
+        Labels shard = Labels.of("shard", id.toString());
+        samples.gauge("shard_has_leader", "Whether this node hears a leader.", shard, flag(view.leader() != null));
+        samples.gauge(
+                "shard_voters", "The replicas that vote.", shard, view.voters().size());
+        samples.gauge(
+                "shard_serving_voters", "Those of them that this node hears serving.", shard, view.servingVoters());
+    }
+
+    private CompletableFuture<?> replica(ReplicaReport replica) {
+        ShardId id = replica.shard();
+        Labels shard = Labels.of("shard", id.toString());
+        samples.gauge("replica_serving", "0 while it starts or catches up.", shard, flag(replica.serving()));
+        samples.gauge("replica_leading", "Whether it leads its shard.", shard, flag(replica.leading()));
+        samples.gauge("replica_term", "Its Raft term, which rises with each election.", shard, replica.term());
+        samples.gauge("replica_applied_index", "Its last applied log entry.", shard, replica.appliedIndex());
+        if (id.kind() != ShardId.Kind.CLICK && !replica.leading()) {
+            return CompletableFuture.completedFuture(samples);
+        }
+        return switch (id.kind()) {
+            case CLICK -> askHere(id, new ReadClickStatus()).thenAccept(status -> clicks(shard, status));
+            case LEDGER -> askHere(id, new CountReads.ReadStatus()).thenAccept(status -> ledger(shard, status));
+            case CONTROL -> control();
+        };
+    }
+
+    private void clicks(Labels shard, ClickShardStatus status) {
+        ClickShardStatus.Counters counted = status.counters();
+        samples.counter("shard_attempts", "Stored attempts.", shard, counted.attempts());
+        samples.counter("shard_clicks", "Attempts that were counted.", shard, counted.clicks());
+        samples.counter("shard_duplicates", "Attempts that were duplicates.", shard, counted.duplicates());
+        samples.counter("shard_invalid_attempts", "Attempts that were too old or early.", shard, counted.invalid());
+        samples.counter("shard_late_clicks", "Clicks that were late.", shard, counted.late());
+        samples.counter("shard_salted_clicks", "Clicks sent inside a partial count.", shard, counted.salted());
+        samples.counter("shard_verdicts", "Stored verdicts.", shard, counted.verdicts());
+        samples.counter("shard_voided_clicks", "Clicks that turned void.", shard, counted.voided());
+        samples.counter("shard_reinstated_clicks", "Void clicks that count again.", shard, counted.reinstated());
+        samples.counter("shard_delta_rows", "Rows sent to ledger shards.", shard, counted.deltaRows());
+        samples.counter("shard_refused_items", "Items refused as overloaded.", shard, status.refusedItems());
+        samples.gauge("shard_stamp_timestamp_seconds", "The latest stamp.", shard, seconds(status.stampMs()));
+        samples.gauge(
+                "shard_hot_ads",
+                "Ads that are salted now.",
+                shard,
+                status.hotAds().size());
+        samples.gauge("shard_outbox_bytes", "Batches that a ledger shard still lacks.", shard, status.outboxBytes());
+        samples.gauge(
+                "shard_unarchived_segments", "Not yet Parquet on a majority.", shard, status.unarchivedSegments());
+        samples.gauge("shard_queued_bytes", "Admitted and not yet proposed.", shard, status.queuedBytes());
+        samples.gauge(
+                "shard_checkpoint_duration_seconds",
+                "How long the latest checkpoint took.",
+                shard,
+                seconds(status.lastCheckpointMs()));
+    }
+
+    private void ledger(Labels shard, CountReads.Status status) {
+        samples.gauge("ledger_watermark_timestamp_seconds", "The watermark.", shard, seconds(status.watermarkMs()));
+        samples.counter("ledger_entries", "Published entries.", shard, status.entries());
+        samples.counter("ledger_publishes", "Publishes that had entries.", shard, status.publishes());
+        samples.counter("ledger_applied_delta_bytes", "Deltas received.", shard, status.appliedDeltaBytes());
+        samples.gauge("ledger_pending_bytes", "Deltas that wait for the next publish.", shard, status.pendingBytes());
+        samples.gauge(
+                "shard_checkpoint_duration_seconds",
+                "How long the latest checkpoint took.",
+                shard,
+                seconds(status.lastCheckpointMs()));
+        samples.gauge("ledger_runs", "Files of entries.", shard, status.runs());
+        samples.gauge("ledger_stored_bytes", "The size of those files.", shard, status.storedBytes());
+    }
+
+    private CompletableFuture<?> control() {
+        return askHere(ShardId.CONTROL, new GetClusterTime())
+                .thenAcceptBoth(seals.oldestUnsealed(TIMEOUT_MS), (time, period) -> {
+                    long cutMs = node.spec().calendar().cutMs(period.period());
+                    samples.gauge(
+                            "cluster_timestamp_seconds", "The cluster time.", Labels.EMPTY, seconds(time.nowMs()));
+                    samples.gauge(
+                            "seal_delay_seconds",
+                            "How long the oldest unsealed period is past its cut; 0 before it.",
+                            Labels.EMPTY,
+                            seconds(Math.max(0, time.nowMs() - cutMs)));
+                });
+    }
+
+    private <R> CompletableFuture<R> askHere(ShardId shard, Request<R> request) {
+        return node.shards().callReplica(node.self(), shard, request, TIMEOUT_MS);
+    }
+
+    private static int flag(boolean value) {
+        return value ? 1 : 0;
+    }
+
+    private static double seconds(long ms) {
+        return ms / 1000.0;
+    }
+}

@@ -1,0 +1,124 @@
+package clickledger.server.admin.retention;
+
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.net.ReplicaHost;
+import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
+import clickledger.core.sealing.GetPeriod;
+import clickledger.core.time.GetClusterTime;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves this node's archive and ledger files to the cold directory, once their periods are sealed and their cuts are
+ * {@code retention.hot} in the past. It deletes nothing, and no other node needs to know of it.
+ */
+public final class Retention implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
+    private static final long POLL_MS = 10_000;
+    private static final long TIMEOUT_MS = 5000;
+
+    /** A pass looks at every old file, so passes are an hour apart unless something has changed. */
+    private static final int IDLE_POLLS = 360;
+
+    /** A replica may close a day's manifest or merge a run a little after the seal. */
+    private static final int BUSY_POLLS = 12;
+
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("retention").daemon().factory());
+    private final ClusterSpec spec;
+    private final long hotMs;
+    private final Shards shards;
+    private final ReplicaHost host;
+    private final ColdMover mover;
+    private int throughPeriod;
+    private int quietPolls;
+
+    private Retention(NodeConfig config, Shards shards, ReplicaHost host) {
+        this.shards = shards;
+        this.host = host;
+        spec = config.spec();
+        hotMs = config.settings().get(Setting.RETENTION_HOT).toMillis();
+        Path coldDir = config.dataDir()
+                .resolve(config.settings().get(Setting.COLD_DIR))
+                .resolve("node-" + config.nodeId())
+                .normalize();
+        mover = new ColdMover(host, config.dataDir(), coldDir, spec.firstPeriod());
+        throughPeriod = spec.firstPeriod() - 1;
+    }
+
+    public static Retention start(NodeConfig config, Shards shards, ReplicaHost host) {
+        Retention retention = new Retention(config, shards, host);
+        retention.thread.scheduleWithFixedDelay(retention::poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
+        return retention;
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+        thread.close();
+    }
+
+    private void poll() {
+        try {
+            boolean changed = advance() || !host.reports().stream().allMatch(ReplicaReport::serving);
+            quietPolls = changed ? 0 : quietPolls + 1;
+            if (throughPeriod >= spec.firstPeriod() && (quietPolls < BUSY_POLLS || quietPolls % IDLE_POLLS == 0)) {
+                for (ReplicaReport replica : host.reports()) {
+                    move(replica.shard());
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Says whether another period has become old. */
+    private boolean advance() throws InterruptedException {
+        try {
+            int old = spec.calendar().firstUncutPeriod(ask(new GetClusterTime()).nowMs() - hotMs) - 1;
+            if (old > throughPeriod && ask(new GetPeriod(old)).seal() != null) {
+                throughPeriod = old;
+                return true;
+            }
+        } catch (ExecutionException e) {
+            LOG.debug("the control shard is out of reach, so no further period counts as old", e);
+        }
+        return false;
+    }
+
+    private void move(ShardId shard) throws InterruptedException {
+        try {
+            int moved = mover.move(shard, throughPeriod);
+            if (moved > 0) {
+                quietPolls = 0;
+                LOG.info(
+                        "{}: {} files up to {} have moved to {}",
+                        shard,
+                        moved,
+                        BillingCalendar.name(throughPeriod),
+                        mover.coldDir());
+            }
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.debug("{} doesn't serve, so its files stay for now", shard, e);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("{}: old files can't be moved to {}: {}", shard, mover.coldDir(), e.toString());
+        }
+    }
+
+    private <R> R ask(Request<R> request) throws InterruptedException, ExecutionException {
+        return shards.callLeader(ShardId.CONTROL, request, TIMEOUT_MS).get();
+    }
+}

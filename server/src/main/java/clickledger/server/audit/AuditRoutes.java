@@ -1,0 +1,161 @@
+package clickledger.server.audit;
+
+import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.ledger.Page;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Seal;
+import clickledger.core.sealing.SealDocument;
+import clickledger.core.tokens.Role;
+import clickledger.recount.audit.Table;
+import clickledger.server.billing.SealCache;
+import clickledger.server.http.Call;
+import clickledger.server.http.Cursors;
+import clickledger.server.http.Json;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Parameter;
+import clickledger.server.http.Reply;
+import clickledger.server.http.Route;
+import clickledger.server.recount.ArchiveFiles;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** All that an auditor needs of a sealed period. {@code clickledger export} reads these. */
+public final class AuditRoutes {
+    private static final long PIECE_TIMEOUT_MS = 30_000;
+    private static final String PARQUET = "application/vnd.apache.parquet";
+
+    private final NodeServices node;
+    private final SealCache seals;
+
+    record ArchiveFileView(String name, long sizeBytes, String sha256) {}
+
+    record ArchiveFileList(
+            List<ArchiveFileView> files, @Nullable String nextCursor) {}
+
+    /** Every value is text, so that no reader rounds it. */
+    record TableRows(
+            List<String> columns,
+            List<List<String>> rows,
+            @Nullable String nextCursor) {}
+
+    /** {@code skip} counts the files of that segment that were listed already. */
+    record FileCursor(long segment, int skip) {}
+
+    public AuditRoutes(NodeServices node, SealCache seals) {
+        this.node = node;
+        this.seals = seals;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.get("/v1/periods/{period}/seal", "The seal, as the bytes whose SHA-256 is seal_hash")
+                        .allow(Role.FINANCE)
+                        .to(Json.CONTENT_TYPE, this::seal),
+                Route.get("/v1/periods/{period}/archive/{shard}", "The files of one click shard that the recount read")
+                        .allow(Role.FINANCE)
+                        .paged()
+                        .json(ArchiveFileList.class, this::files),
+                Route.get("/v1/archive/{shard}/{name}", "One Parquet file of a click shard's archive")
+                        .allow(Role.FINANCE)
+                        .query(Parameter.optional(
+                                "copy", "Which replica's copy to send: 0 (the default), 1 and so on."))
+                        .to(PARQUET, this::file),
+                Route.get(
+                                "/v1/periods/{period}/ledger/{shard}/{table}",
+                                "One ledger shard's entries, publishes, adjustments, invoices or lines of a sealed period")
+                        .allow(Role.FINANCE)
+                        .paged()
+                        .json(TableRows.class, this::table));
+    }
+
+    private CompletableFuture<Reply> seal(Call call) {
+        return seals.of(call.period("period"))
+                .thenApply(seal -> Reply.of(200, Json.CONTENT_TYPE, SealDocument.bytes(node.spec(), seal)));
+    }
+
+    private CompletableFuture<ArchiveFileList> files(Call call) {
+        ShardId shard = shard(call, ShardId.Kind.CLICK);
+        FileCursor given = call.cursor(FileCursor.class);
+        FileCursor from = given == null ? new FileCursor(0, 0) : given;
+        int limit = call.limit();
+        return seals.of(call.period("period"))
+                .thenCompose(seal -> node.ask(
+                                shard, new ReadManifest(Long.MIN_VALUE, seal.cutMs(), Math.max(0, from.segment())))
+                        .thenApply(manifest -> page(manifest, seal.archives().get(shard.index()), from, limit)));
+    }
+
+    private static ArchiveFileList page(ArchiveManifest manifest, Seal.ArchiveCut cut, FileCursor from, int limit) {
+        List<ArchiveFileView> page = new ArrayList<>();
+        for (ArchivedSegment segment : manifest.segments()) {
+            List<ArchiveFile> read = segment.files().stream()
+                    .filter(file -> (file.equals(segment.attempts()) ? cut.attempts() : cut.verdicts())
+                            .stream().anyMatch(range -> range.holds(segment.number())))
+                    .toList();
+            for (int i = segment.number() == from.segment() ? Math.max(0, from.skip()) : 0; i < read.size(); i++) {
+                if (page.size() == limit) {
+                    return new ArchiveFileList(page, Cursors.encode(new FileCursor(segment.number(), i)));
+                }
+                ArchiveFile file = read.get(i);
+                page.add(new ArchiveFileView(file.ref().name(), file.ref().sizeBytes(), file.sha256()));
+            }
+        }
+        return new ArchiveFileList(
+                page,
+                manifest.more()
+                        ? Cursors.encode(
+                                new FileCursor(manifest.segments().getLast().number() + 1, 0))
+                        : null);
+    }
+
+    private CompletableFuture<Reply> file(Call call) {
+        ShardId shard = shard(call, ShardId.Kind.CLICK);
+        String name = call.text("name");
+        String copy = call.optionalText("copy");
+        if (copy != null && !copy.matches("[0-9]{1,3}")) {
+            throw new Refusal(Refusal.Code.INVALID, "copy must be a whole number from 0 to 999");
+        }
+        List<Integer> serving =
+                node.shards().servingNodes(shard).stream().sorted().toList();
+        if (serving.isEmpty()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "no replica of " + shard + " serves");
+        }
+        int first = Math.max(0, serving.indexOf(node.self()));
+        int source = serving.get((first + (copy == null ? 0 : Integer.parseInt(copy))) % serving.size());
+        AtomicLong offset = new AtomicLong();
+        Reply.Chunks pieces = () -> node.shards()
+                .callNode(source, new ArchiveFiles.ReadPiece(shard, name, offset.get()), PIECE_TIMEOUT_MS)
+                .thenApply(piece -> {
+                    offset.addAndGet(piece.bytes().length);
+                    return Optional.of(piece.bytes()).filter(bytes -> bytes.length > 0);
+                });
+        // The first piece is read before the status is sent, so that a missing file is a 404.
+        return pieces.next().thenApply(start -> new Reply(200, PARQUET, Map.of(), start.orElse(new byte[0]), pieces));
+    }
+
+    private CompletableFuture<TableRows> table(Call call) {
+        ShardId shard = shard(call, ShardId.Kind.LEDGER);
+        String label = call.text("table");
+        Table table = Arrays.stream(Table.values())
+                .filter(known -> known.label().equals(label))
+                .findAny()
+                .orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "an export has no such table"));
+        Page page = new Page(call.limit(), call.optionalText("cursor"));
+        return seals.of(call.period("period"))
+                .thenCompose(seal -> new AuditTables(node, seal, shard).read(table, page))
+                .thenApply(rows -> new TableRows(table.columns(), rows.rows(), rows.nextCursor()));
+    }
+
+    private ShardId shard(Call call, ShardId.Kind kind) {
+        return node.shardNamed(call.text("shard"), node.spec().shards(kind));
+    }
+}

@@ -1,0 +1,147 @@
+package clickledger.server.audit;
+
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Reconciliation;
+import clickledger.core.tokens.Role;
+import clickledger.recount.Findings;
+import clickledger.server.billing.SealCache;
+import clickledger.server.http.Call;
+import clickledger.server.http.Id;
+import clickledger.server.http.LogCursor;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Route;
+import clickledger.server.recount.FindingLists;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The conflicts and unmatched verdicts that a seal counts, one click shard after another. */
+public final class FindingRoutes {
+    private static final long TIMEOUT_MS = 5_000;
+
+    private final NodeServices node;
+    private final SealCache seals;
+
+    /** A duplicate, beside the fields of its click, which are the ones that count. */
+    record Conflict(
+            String clickId,
+            Instant receivedAt,
+            Id advertiserId,
+            Id adId,
+            long costMicros,
+            Id clickAdvertiserId,
+            Id clickAdId,
+            long clickCostMicros) {
+
+        static Conflict of(Findings.Conflict found) {
+            return new Conflict(
+                    found.clickId(),
+                    Instant.ofEpochMilli(found.stampMs()),
+                    new Id(found.advertiserId()),
+                    new Id(found.adId()),
+                    found.costMicros(),
+                    new Id(found.clickAdvertiserId()),
+                    new Id(found.clickAdId()),
+                    found.clickCostMicros());
+        }
+    }
+
+    record UnmatchedVerdict(String verdictId, String clickId, Verdict.Action action, Instant receivedAt) {
+        static UnmatchedVerdict of(Findings.Unmatched found) {
+            return new UnmatchedVerdict(
+                    found.verdictId(),
+                    found.clickId(),
+                    found.isVoid() ? Verdict.Action.VOID : Verdict.Action.RETRACT,
+                    Instant.ofEpochMilli(found.stampMs()));
+        }
+    }
+
+    record Conflicts(List<Conflict> conflicts, @Nullable String nextCursor) {}
+
+    record UnmatchedVerdicts(
+            List<UnmatchedVerdict> verdicts, @Nullable String nextCursor) {}
+
+    /** One page while it is filled. Only one of its lists is used. */
+    private record Listing(
+            int period, boolean ofConflicts, int limit, List<Conflict> conflicts, List<UnmatchedVerdict> verdicts) {
+        int room() {
+            return limit - conflicts.size() - verdicts.size();
+        }
+    }
+
+    public FindingRoutes(NodeServices node, SealCache seals) {
+        this.node = node;
+        this.seals = seals;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.get(
+                                "/v1/periods/{period}/conflicts",
+                                "A sealed period's duplicates that differed from their click")
+                        .allow(Role.FRAUD, Role.FINANCE)
+                        .paged()
+                        .json(Conflicts.class, call -> {
+                            Listing listing = listing(call, true);
+                            return list(call, listing)
+                                    .thenApply(next -> new Conflicts(listing.conflicts(), encode(next)));
+                        }),
+                Route.get("/v1/periods/{period}/unmatched", "The verdicts that a sealed period reports as unmatched")
+                        .allow(Role.FRAUD, Role.FINANCE)
+                        .paged()
+                        .json(UnmatchedVerdicts.class, call -> {
+                            Listing listing = listing(call, false);
+                            return list(call, listing)
+                                    .thenApply(next -> new UnmatchedVerdicts(listing.verdicts(), encode(next)));
+                        }));
+    }
+
+    private static Listing listing(Call call, boolean ofConflicts) {
+        return new Listing(call.period("period"), ofConflicts, call.limit(), new ArrayList<>(), new ArrayList<>());
+    }
+
+    /** Fills the listing, and gives where the next page starts. */
+    private CompletableFuture<LogCursor> list(Call call, Listing listing) {
+        LogCursor from = LogCursor.of(call, node.spec());
+        return seals.of(listing.period()).thenCompose(seal -> {
+            Reconciliation counts = seal.recount();
+            boolean none = (listing.ofConflicts() ? counts.conflicts() : counts.unmatchedVerdicts()) == 0;
+            return fill(listing, none ? new LogCursor(node.spec().clickShards(), 0) : from);
+        });
+    }
+
+    private CompletableFuture<LogCursor> fill(Listing listing, LogCursor at) {
+        if (at.isEnd(node.spec()) || listing.room() == 0) {
+            return CompletableFuture.completedFuture(at);
+        }
+        ShardId shard = ShardId.click(at.shard());
+        List<Integer> serving =
+                node.shards().servingNodes(shard).stream().sorted().toList();
+        if (serving.isEmpty()) {
+            throw Problem.unavailable("no replica of " + shard + " serves");
+        }
+        // Sealing tries this node first too, so it most likely has the list.
+        int recounter = serving.get(shard.index() % serving.size());
+        FindingLists.Read read =
+                new FindingLists.Read(shard, listing.period(), listing.ofConflicts(), at.position(), listing.room());
+        return node.shards().callNode(recounter, read, TIMEOUT_MS).thenCompose(page -> {
+            page.conflicts().forEach(found -> listing.conflicts().add(Conflict.of(found)));
+            page.unmatched().forEach(found -> listing.verdicts().add(UnmatchedVerdict.of(found)));
+            if (listing.room() > 0) {
+                return fill(listing, at.nextShard());
+            }
+            long last = listing.ofConflicts()
+                    ? page.conflicts().getLast().position()
+                    : page.unmatched().getLast().position();
+            return CompletableFuture.completedFuture(new LogCursor(at.shard(), last + 1));
+        });
+    }
+
+    private @Nullable String encode(LogCursor next) {
+        return next.encode(node.spec());
+    }
+}

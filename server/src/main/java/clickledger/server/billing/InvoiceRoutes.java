@@ -1,0 +1,142 @@
+package clickledger.server.billing;
+
+import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.Page;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Seal;
+import clickledger.core.tokens.Role;
+import clickledger.server.counts.LedgerQueries;
+import clickledger.server.http.Call;
+import clickledger.server.http.Cursors;
+import clickledger.server.http.Id;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Route;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.math.BigInteger;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads of a sealed period's invoices. */
+public final class InvoiceRoutes {
+    private final NodeServices node;
+    private final SealCache seals;
+
+    /** An invoice without its lines. {@code amountDue} is in the currency's minor unit. */
+    public record Invoice(
+            long number,
+            Id advertiserId,
+            LocalDate period,
+            String currency,
+            long clicks,
+            long voided,
+            BigInteger costMicros,
+            BigInteger amountDue,
+            BigInteger roundingMicros) {
+
+        public static Invoice of(InvoiceReads.Invoice invoice, String currency) {
+            return new Invoice(
+                    invoice.number(),
+                    new Id(invoice.advertiserId()),
+                    LocalDate.ofEpochDay(invoice.period()),
+                    currency,
+                    invoice.total().clicks(),
+                    invoice.total().voided(),
+                    invoice.total().costMicros(),
+                    invoice.amountDue(),
+                    invoice.roundingMicros());
+        }
+    }
+
+    /** What one ad's clicks of one day are billed. */
+    public record Line(Id adId, LocalDate servicePeriod, long clicks, long voided, BigInteger costMicros) {
+        public static Line of(InvoiceReads.Line line) {
+            return new Line(
+                    new Id(line.adId()),
+                    LocalDate.ofEpochDay(line.servicePeriod()),
+                    line.total().clicks(),
+                    line.total().voided(),
+                    line.total().costMicros());
+        }
+    }
+
+    record InvoiceWithLines(
+            @JsonUnwrapped Invoice invoice,
+            List<Line> lines,
+            @Nullable String nextCursor) {}
+
+    record Invoices(List<Invoice> invoices, @Nullable String nextCursor) {}
+
+    /** The list goes through the ledger shards in order, and so in order of invoice number. */
+    record InvoiceCursor(int period, int shard, @Nullable String withinShard) {}
+
+    public InvoiceRoutes(NodeServices node, SealCache seals) {
+        this.node = node;
+        this.seals = seals;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.get("/v1/periods/{period}/invoices", "A sealed period's invoices, in order of number")
+                        .allow(Role.FINANCE)
+                        .paged()
+                        .json(Invoices.class, this::invoices),
+                Route.get("/v1/periods/{period}/invoices/{advertiser}", "One invoice, with a page of its lines")
+                        .allow(Role.ADVERTISER, Role.FINANCE)
+                        .paged()
+                        .json(InvoiceWithLines.class, this::invoice));
+    }
+
+    private CompletableFuture<InvoiceWithLines> invoice(Call call) {
+        long advertiserId = call.id("advertiser");
+
+        Page page = LedgerQueries.page(call);
+        return seals.of(call.period("period"))
+                .thenCompose(seal -> SealedInvoices.read(node, seal, advertiserId, page))
+                .thenCompose(found -> LedgerQueries.view(
+                        found.lines(),
+                        () -> new InvoiceWithLines(
+                                Invoice.of(found.invoice(), node.spec().currency()),
+                                found.lines().stream().map(Line::of).toList(),
+                                found.nextCursor())));
+    }
+
+    private CompletableFuture<Invoices> invoices(Call call) {
+        int period = call.period("period");
+        int limit = call.limit();
+        InvoiceCursor cursor = call.cursor(InvoiceCursor.class);
+        if (cursor != null && (cursor.period() != period || cursor.shard() < 0)) {
+            throw Problem.invalid("cursor is not a next_cursor of this period's invoices");
+        }
+        return seals.of(period)
+                .thenCompose(seal -> fill(
+                        seal, cursor == null ? new InvoiceCursor(period, 0, null) : cursor, limit, new ArrayList<>()));
+    }
+
+    /** Fills the page from shard after shard. Shards without invoices are passed over, so no page is empty. */
+    private CompletableFuture<Invoices> fill(Seal seal, InvoiceCursor at, int limit, List<Invoice> page) {
+        if (at.shard() >= seal.ledgers().size()) {
+            return CompletableFuture.completedFuture(new Invoices(page, null));
+        }
+        Seal.LedgerClose close = seal.ledgers().get(at.shard());
+        InvoiceCursor nextShard = new InvoiceCursor(at.period(), at.shard() + 1, null);
+        if (close.invoices() == 0) {
+            return fill(seal, nextShard, limit, page);
+        }
+        if (page.size() == limit) {
+            return CompletableFuture.completedFuture(new Invoices(page, Cursors.encode(at)));
+        }
+        InvoiceReads.ListInvoices read = new InvoiceReads.ListInvoices(
+                seal.period(), close.firstInvoiceNumber(), new Page(limit - page.size(), at.withinShard()));
+        return node.ask(ShardId.ledger(at.shard()), read).thenComposeAsync(found -> {
+            found.invoices().forEach(invoice -> page.add(Invoice.of(invoice, seal.currency())));
+            InvoiceCursor next = found.nextCursor() == null
+                    ? nextShard
+                    : new InvoiceCursor(at.period(), at.shard(), found.nextCursor());
+            return fill(seal, next, limit, page);
+        });
+    }
+}

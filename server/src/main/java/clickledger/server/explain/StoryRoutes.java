@@ -1,0 +1,132 @@
+package clickledger.server.explain;
+
+import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.explain.ClickStory;
+import clickledger.core.explain.ReadStory;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickIds;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
+import clickledger.core.tokens.Role;
+import clickledger.server.http.Call;
+import clickledger.server.http.Id;
+import clickledger.server.http.NodeServices;
+import clickledger.server.http.Parameter;
+import clickledger.server.http.Problem;
+import clickledger.server.http.Route;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A click's story. */
+public final class StoryRoutes {
+    public static final Parameter CLICK_ID = Parameter.required("click_id", "The id, compared exactly.");
+    public static final Parameter EVENT_TIME =
+            Parameter.optional("event_time", "The click's event time, which finds it past the horizon.");
+
+    private static final Pattern WELL_FORMED_ID = Pattern.compile("[ -~]{1," + ClickIds.MAX_LENGTH + "}");
+
+    private final NodeServices node;
+
+    /** The window, the period and {@code late} are null if no attempt was counted. */
+    record Story(
+            String clickId,
+            List<StoredAttempt> attempts,
+            List<StoredVerdict> verdicts,
+            @JsonProperty("void") boolean isVoid,
+            @Nullable Instant windowStart,
+            @Nullable LocalDate billingPeriod,
+            @Nullable Boolean late) {
+
+        static Story of(String clickId, ClickStory story) {
+            ClickStory.Click click = story.click();
+            return new Story(
+                    clickId,
+                    story.attempts().stream().map(StoredAttempt::of).toList(),
+                    story.verdicts().stream().map(StoredVerdict::of).toList(),
+                    click != null && click.isVoid(),
+                    click == null ? null : Instant.ofEpochMilli(click.windowStartMs()),
+                    click == null ? null : LocalDate.ofEpochDay(click.billingPeriod()),
+                    click == null ? null : click.late());
+        }
+    }
+
+    /** An attempt, and what its click shard decided. */
+    public record StoredAttempt(
+            Instant receivedAt,
+            ItemStatus status,
+            String clickId,
+            Id advertiserId,
+            Id adId,
+            Instant eventTime,
+            long costMicros,
+            @Nullable String source) {
+
+        public static StoredAttempt of(ClickStory.StoredAttempt stored) {
+            Attempt attempt = stored.attempt();
+            return new StoredAttempt(
+                    Instant.ofEpochMilli(stored.stampMs()),
+                    stored.status(),
+                    attempt.clickId(),
+                    new Id(attempt.advertiserId()),
+                    new Id(attempt.adId()),
+                    Instant.ofEpochMilli(attempt.eventTimeMs()),
+                    attempt.costMicros(),
+                    attempt.source());
+        }
+    }
+
+    /** A verdict, and what its click shard decided when it was stored. */
+    public record StoredVerdict(
+            Instant receivedAt,
+            ItemStatus status,
+            String verdictId,
+            String clickId,
+            Verdict.Action action,
+            @Nullable String reason,
+            @Nullable Instant eventTime,
+            String author) {
+
+        public static StoredVerdict of(AnsweredVerdict stored) {
+            Verdict verdict = stored.verdict();
+            return new StoredVerdict(
+                    Instant.ofEpochMilli(stored.stampMs()),
+                    stored.status(),
+                    verdict.verdictId(),
+                    verdict.clickId(),
+                    verdict.action(),
+                    verdict.reason(),
+                    verdict.eventTimeMs() == null ? null : Instant.ofEpochMilli(verdict.eventTimeMs()),
+                    verdict.author());
+        }
+    }
+
+    public StoryRoutes(NodeServices node) {
+        this.node = node;
+    }
+
+    public List<Route> routes() {
+        return List.of(Route.get("/v1/clicks", "Every attempt and verdict with one click id")
+                .allow(Role.FRAUD, Role.FINANCE)
+                .query(CLICK_ID, EVENT_TIME)
+                .json(Story.class, this::story));
+    }
+
+    public static String clickId(Call call) {
+        String clickId = call.text(CLICK_ID.name());
+        if (!WELL_FORMED_ID.matcher(clickId).matches()) {
+            throw Problem.invalid("click_id must be 1 to " + ClickIds.MAX_LENGTH + " printable ASCII characters");
+        }
+        return clickId;
+    }
+
+    private CompletableFuture<Story> story(Call call) {
+        String clickId = clickId(call);
+        return node.ask(node.spec().clickShardOf(clickId), new ReadStory(clickId, call.optionalTimeMs("event_time")))
+                .thenApply(story -> Story.of(clickId, story));
+    }
+}

@@ -1,0 +1,52 @@
+package clickledger.server.http;
+
+import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.net.Transport;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What routes may use of their node.
+ *
+ * @param nodes every node as this one last heard it, which needs no quorum
+ * @param metrics what {@code /metrics} shows
+ */
+public record NodeServices(
+        ClusterSpec spec,
+        Shards shards,
+        Transport transport,
+        Supplier<List<NodeView>> nodes,
+        PrometheusRegistry metrics) {
+    /** Long enough to ride out an election. */
+    public static final long READ_TIMEOUT_MS = 4_000;
+
+    public int self() {
+        return transport.self();
+    }
+
+    /** Fails with {@code NOT_FOUND} unless the name is that of one of the shards. */
+    public ShardId shardNamed(String name, List<ShardId> shards) {
+        return shards.stream()
+                .filter(shard -> shard.toString().equals(name))
+                .findAny()
+                .orElseThrow(() -> new Refusal(
+                        Refusal.Code.NOT_FOUND,
+                        "shard must be one of " + shards.getFirst() + " to " + shards.getLast()));
+    }
+
+    /** Asks a shard's leader on behalf of a waiting client. */
+    public <R> CompletableFuture<R> ask(ShardId shard, Request<R> request) {
+        return shards.callLeader(shard, request, READ_TIMEOUT_MS);
+    }
+
+    public <R> CompletableFuture<R> askLedger(long advertiserId, Request<R> request) {
+        return ask(spec.ledgerShardOf(advertiserId), request);
+    }
+}

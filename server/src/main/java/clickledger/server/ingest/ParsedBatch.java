@@ -1,0 +1,87 @@
+package clickledger.server.ingest;
+
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.model.Partitions;
+import clickledger.server.http.Problem;
+import clickledger.server.ingest.WriteAnswer.ItemResult;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+
+/** The items of one request, sorted into parts by click shard as they are read. */
+final class ParsedBatch<P extends Part> {
+    static final int MAX_ITEMS = 10_000;
+    /** More than the most clicks can take, so only long verdicts are ever split. */
+    private static final int FULL_PART_BYTES = StoreAttempts.MAX_BYTES - (1 << 20);
+    /** A packed row is about a quarter of its JSON. */
+    private static final int JSON_BYTES_PER_ROW_BYTE = 3;
+
+    private static final int MAX_EXPECTED_BYTES = 64 << 10;
+    private static final int SPARE_BYTES = 64;
+
+    private final ItemReader<P> reader;
+    private final int expectedPartBytes;
+    private final List<@Nullable P> openParts;
+    private final List<Routed<P>> parts = new ArrayList<>();
+    private final List<ItemResult> invalid = new ArrayList<>();
+    private int items;
+
+    /** A part and the index of its click shard. */
+    record Routed<P>(int shard, P part) {}
+
+    ParsedBatch(ItemReader<P> reader, int shards, int bodyBytes) {
+        this.reader = reader;
+        expectedPartBytes = Math.min(MAX_EXPECTED_BYTES, bodyBytes / JSON_BYTES_PER_ROW_BYTE / shards) + SPARE_BYTES;
+        openParts = new ArrayList<>(Collections.nCopies(shards, null));
+    }
+
+    /** Reads the item that starts at the parser's present token, and tells what is wrong with it. */
+    @Nullable
+    String read(JsonParser json) {
+        return reader.read(json);
+    }
+
+    /** Gives the next position to the item that was read last, or to its fault. */
+    void add(@Nullable String fault) {
+        if (items == MAX_ITEMS) {
+            throw Problem.tooLarge("the request has more than the limit of " + MAX_ITEMS + " items");
+        }
+        if (fault == null) {
+            reader.addTo(partFor(Partitions.shardOf(reader.partition(), openParts.size())), items);
+        } else {
+            invalid.add(ItemResult.invalid(items, fault));
+        }
+        items++;
+    }
+
+    void clear() {
+        Collections.fill(openParts, null);
+        parts.clear();
+        invalid.clear();
+        items = 0;
+    }
+
+    int items() {
+        return items;
+    }
+
+    List<Routed<P>> parts() {
+        return parts;
+    }
+
+    List<ItemResult> invalid() {
+        return invalid;
+    }
+
+    private P partFor(int shard) {
+        P part = openParts.get(shard);
+        if (part == null || part.bytes() > FULL_PART_BYTES) {
+            part = reader.newPart(expectedPartBytes);
+            openParts.set(shard, part);
+            parts.add(new Routed<>(shard, part));
+        }
+        return part;
+    }
+}

@@ -1,0 +1,76 @@
+package clickledger.server.ingest;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/**
+ * Joins the parts of many HTTP requests into one message for each click shard. The messages leave when the last of the
+ * network threads that have brought parts ends its round. Safe for any thread.
+ */
+final class RequestCoalescer<P extends Part> {
+    private final List<ShardQueue<P>> queues;
+
+    /** Held while sending, so that rounds leave in order. Requests don't wait for it. */
+    private final Object sending = new Object();
+
+    // Guarded by this.
+    private final Set<Executor> gathering = new HashSet<>();
+    private final Set<Executor> ended = new HashSet<>();
+    private List<ParsedBatch.Routed<P>> gathered = new ArrayList<>();
+
+    RequestCoalescer(List<ShardQueue<P>> queues) {
+        this.queues = queues;
+    }
+
+    /**
+     * The outcome of each part completes in any case.
+     *
+     * @param thread stands for the network thread, and runs a task at the end of its round
+     */
+    synchronized void add(List<ParsedBatch.Routed<P>> parts, Executor thread) {
+        for (ParsedBatch.Routed<P> routed : parts) {
+            if (queues.get(routed.shard()).admit(routed.part())) {
+                gathered.add(routed);
+            }
+        }
+        if (gathering.add(thread)) {
+            thread.execute(() -> endRound(thread));
+        }
+    }
+
+    private void endRound(Executor thread) {
+        if (isLastToEnd(thread)) {
+            synchronized (sending) {
+                send(takeGathered());
+            }
+        }
+    }
+
+    /** A thread that is a whole round behind is not waited for. */
+    private synchronized boolean isLastToEnd(Executor thread) {
+        gathering.remove(thread);
+        boolean last = !ended.add(thread) || ended.containsAll(gathering);
+        if (last) {
+            ended.clear();
+        }
+        return last;
+    }
+
+    private synchronized List<ParsedBatch.Routed<P>> takeGathered() {
+        List<ParsedBatch.Routed<P>> taken = gathered;
+        gathered = new ArrayList<>();
+        return taken;
+    }
+
+    private void send(List<ParsedBatch.Routed<P>> round) {
+        List<List<P>> byShard = new ArrayList<>();
+        queues.forEach(_ -> byShard.add(new ArrayList<>()));
+        round.forEach(routed -> byShard.get(routed.shard()).add(routed.part()));
+        for (int shard = 0; shard < byShard.size(); shard++) {
+            queues.get(shard).send(byShard.get(shard));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>clickledger</groupId>
+    <artifactId>clickledger</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>clickledger-simulation</artifactId>
+  <description>The seeded simulation of a whole cluster on one thread.</description>
+
+  <properties>
+    <!-- Its long tests spread their schedules over the cores themselves. -->
+    <test.forks>1</test.forks>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>clickledger</groupId>
+      <artifactId>clickledger-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>clickledger</groupId>
+      <artifactId>clickledger-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <!-- The fault tests plant the same bugs in real nodes. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <phase>none</phase>
+          </execution>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>

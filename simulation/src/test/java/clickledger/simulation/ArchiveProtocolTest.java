@@ -1,0 +1,259 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.clicks.archive.ArchiveFormat;
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.io.FileStore;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import clickledger.storage.archive.ParquetArchive;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The way from a rolled segment to a listed one, on three simulated nodes, one situation at a time. */
+class ArchiveProtocolTest {
+    private static final long START_MS = 1_799_150_400_000L;
+    private static final ShardId SHARD = ShardId.click(0);
+    private static final int SEGMENT_ROWS = 4;
+    private static final ReadManifest WHOLE = new ReadManifest(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final Set<Integer> cannotFetch = new HashSet<>();
+    private final Set<Integer> cannotWrite = new HashSet<>();
+    private final List<Integer> writers = new ArrayList<>();
+    private boolean eachWriteDiffers;
+    private boolean memoryLasts;
+    private int clicks;
+    private final World world = new World(scheduler, spec(), 3, this::open);
+    private final Inspector inspector = new Inspector(world);
+
+    @Test
+    void eachSegmentIsWrittenOnceAndByTheLeader() {
+        // Slowly, since a node that is short of memory writes its own copy when the archive falls behind.
+        for (int segment = 0; segment < 6; segment++) {
+            fill(1);
+            scheduler.runFor(500);
+        }
+
+        assertEveryNodeHoldsExactlyTheListedFiles(6);
+        assertThat(writers).hasSize(6).containsOnly(leader().id());
+    }
+
+    @Test
+    void aBurstOfSegmentsIsWrittenOnceIfMemoryLasts() {
+        memoryLasts = true;
+        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(Node::start);
+        fill(6);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(6);
+        assertThat(writers).hasSize(6).containsOnly(leader().id());
+    }
+
+    @Test
+    void aLeaderThatCannotWriteHasAnotherNodeDoItAndCopiesTheFile() {
+        Node leader = leader();
+        cannotWrite.add(leader.id());
+        fill(1);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(1);
+        assertThat(leader()).isSameAs(leader);
+        assertThat(writers).startsWith(leader.id()).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void anIdleShardIsArchivedThroughThePresent() {
+        scheduler.runFor(10_000);
+
+        ArchiveManifest manifest = inspector.ask(SHARD, WHOLE);
+        assertThat(manifest.segments()).isEmpty();
+        assertThat(manifest.archivedThroughMs()).isBetween(world.wallClockMs() - 2000, world.wallClockMs());
+    }
+
+    @Test
+    void nothingIsListedWhileNoCopySucceeds() {
+        cannotFetch.addAll(List.of(1, 2, 3));
+        long stampMs = inspector.ask(SHARD, segmentOfClicks()).stampMs();
+        scheduler.runFor(30_000);
+
+        assertThat(inspector.ask(SHARD, WHOLE)).isEqualTo(new ArchiveManifest(List.of(), List.of(), stampMs, false));
+    }
+
+    @Test
+    void theLogIsKeptUntilTheRowsAreListedAndHeld() {
+        cannotFetch.addAll(List.of(1, 2, 3));
+        fill(2);
+        scheduler.runFor(5000);
+        assertThat(world.group(SHARD).members())
+                .allMatch(member -> member.disk().checkpoint() == null);
+
+        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(Node::start);
+        cannotFetch.clear();
+
+        assertEveryNodeHoldsExactlyTheListedFiles(2);
+        assertThat(world.group(SHARD).members())
+                .allMatch(member -> member.disk().checkpoint() != null);
+    }
+
+    @Test
+    void aReplicaThatCannotCopyWritesTheListedFileItself() {
+        cannotFetch.add(3);
+        fill(3);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(3);
+        assertThat(writers).filteredOn(node -> node == 3).hasSize(3);
+    }
+
+    @Test
+    void ofCompetingWritersOnlyTheListedOnesFileRemains() {
+        eachWriteDiffers = true;
+        cannotFetch.addAll(List.of(1, 2, 3));
+        fill(1);
+        scheduler.runUntil(() -> Set.copyOf(writers).size() == 3, 10_000);
+        assertThat(writers).contains(1, 2, 3);
+        cannotFetch.clear();
+
+        assertEveryNodeHoldsExactlyTheListedFiles(1);
+    }
+
+    @Test
+    void aListedFileSurvivesARestartBeforeAnyCheckpointNamesIt() {
+        fill(1);
+        assertEveryNodeHoldsExactlyTheListedFiles(1);
+        cannotFetch.addAll(List.of(1, 2, 3));
+
+        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(Node::start);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(1);
+        assertThat(writers).hasSize(1);
+    }
+
+    @Test
+    void anotherNodeWritesWhenTheWriterDies() {
+        Node first = leader();
+        first.crashWhen(step -> step.contains("wrote attempts-"));
+        fill(1);
+
+        inspector.await(SHARD, WHOLE, manifest -> manifest.segments().size() == 1);
+        assertThat(first.running()).isFalse();
+        assertThat(writers).startsWith(first.id()).hasSize(2);
+    }
+
+    @Test
+    void aLongBacklogRefusesClicksUntilItIsListed() {
+        cannotFetch.addAll(List.of(1, 2, 3));
+        fill(33);
+
+        CompletableFuture<Stored> refused = world.outside().callLeader(SHARD, segmentOfClicks(), 1000);
+        scheduler.runFor(1000);
+        assertThat(Refusal.of(refused.exceptionNow()).code()).isEqualTo(Refusal.Code.OVERLOADED);
+
+        cannotFetch.clear();
+        fill(1);
+        assertEveryNodeHoldsExactlyTheListedFiles(34);
+    }
+
+    private Node leader() {
+        List<Member> members = world.group(SHARD).members();
+        scheduler.runUntil(() -> members.stream().anyMatch(Member::believesItLeads), 10_000);
+        return members.stream()
+                .filter(Member::believesItLeads)
+                .findFirst()
+                .orElseThrow()
+                .node();
+    }
+
+    private void fill(int segments) {
+        for (int i = 0; i < segments; i++) {
+            inspector.ask(SHARD, segmentOfClicks());
+        }
+    }
+
+    private StoreAttempts segmentOfClicks() {
+        List<Attempt> attempts = IntStream.range(0, SEGMENT_ROWS)
+                .mapToObj(_ -> new Attempt("c" + clicks++, 1, 1, START_MS, 1, null))
+                .toList();
+        return new StoreAttempts(AttemptRows.pack(attempts), SEGMENT_ROWS);
+    }
+
+    private void assertEveryNodeHoldsExactlyTheListedFiles(int segments) {
+        for (Member member : world.group(SHARD).members()) {
+            ArchiveManifest manifest = inspector.await(
+                    SHARD,
+                    member,
+                    WHOLE,
+                    found -> found.segments().size() == segments
+                            && found.missing().isEmpty());
+            scheduler.runFor(3000);
+            List<ArchiveFile> listed =
+                    manifest.segments().stream().map(ArchivedSegment::attempts).toList();
+            assertThat(listed).allMatch(file -> member.disk().has(file.ref()));
+            assertThat(member.disk().files().list())
+                    .filteredOn(name -> name.endsWith(".parquet"))
+                    .hasSize(segments);
+        }
+    }
+
+    private Replica open(ReplicaContext context, Checkpoint checkpoint) {
+        ArchiveFormat format = Interposer.wrap(ArchiveFormat.class, new ParquetArchive(), "write", (store, write) -> {
+            writers.add(context.node());
+            if (cannotWrite.contains(context.node())) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "no writing");
+            }
+            return eachWriteDiffers ? unrepeatable((FileStore) store) : write.apply(store);
+        });
+        ReplicaContext flaky = Interposer.wrap(
+                ReplicaContext.class,
+                context,
+                "fetch",
+                (from, fetch) -> cannotFetch.contains(context.node())
+                        ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no copying"))
+                        : fetch.apply(from));
+        Replica.Factory replicas = memoryLasts && context.shard().equals(SHARD)
+                ? Product.clicks(Product.ROOMY_NODE, format)
+                : Product.replicas(format);
+        return replicas.open(flaky, checkpoint);
+    }
+
+    /** Segment 0 as a node with another version of the compressor might write it: never the same bytes twice. */
+    private ArchivedSegment unrepeatable(FileStore store) {
+        String hash = "%016x".formatted(writers.size());
+        try (FileStore.Sink sink = store.create(ArchiveNames.of("attempts", SHARD, 0, hash))) {
+            sink.write(writers.size());
+            ArchiveFile file = new ArchiveFile(sink.finish(), hash, SEGMENT_ROWS, START_MS, START_MS);
+            return new ArchivedSegment(0, 0, START_MS, START_MS, file, null);
+        }
+    }
+
+    private static ClusterSpec spec() {
+        BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, 0, START_MS);
+        return new ClusterSpec(
+                "test", START_MS, false, calendar, "USD", 2, 1, 1, ClusterSpec.Salting.HOT, 1, SEGMENT_ROWS);
+    }
+}

@@ -1,0 +1,250 @@
+package clickledger.simulation;
+
+import static clickledger.core.model.BillingCalendar.DAY_MS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.fraud.Rule;
+import clickledger.core.fraud.RuleRequests;
+import clickledger.core.fraud.RuleTerms;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import clickledger.testkit.CountingModel;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Rules are created and retracted while clicks arrive late and nodes fail. The archive shows what they did. */
+class FraudRulesTest {
+    private static final long TIMEOUT_MS = 4000;
+    private static final long MINUTE_MS = 60_000;
+
+    @Test
+    void everyRuleVoidsExactlyItsClicksAndIsRetractedWhole() {
+        List<Long> seeds =
+                LongStream.range(0, Long.getLong("rules.schedules", 60)).boxed().toList();
+        List<Long> voids = Runs.all(seeds, seed -> "seed " + seed, seed -> new Run(seed).run());
+        assertThat(voids.stream().mapToLong(Long::longValue).sum()).isGreaterThan(20L * seeds.size());
+    }
+
+    private static final class Run {
+        private final Scheduler scheduler;
+        private final SplittableRandom random;
+        private final World world;
+        private final ArchiveRows archive = new ArchiveRows();
+        private final Timekeeper time;
+        private final Inspector inspector;
+        private final long createdMs;
+        private int rules;
+
+        Run(long seed) {
+            Setup setup = Setup.draw(seed);
+            scheduler = new Scheduler(seed);
+            random = scheduler.random();
+            world = new World(scheduler, setup.spec(), setup.nodes(), Product.replicas());
+            world.serveNodeRequests(new ModelRecount(world, archive));
+            time = new Timekeeper(world);
+            inspector = new Inspector(world);
+            createdMs = world.spec().createdAtMs();
+        }
+
+        /** Returns how many clicks the rules voided. */
+        long run() {
+            Faults faults = new Faults(world);
+            faults.start();
+            for (int step = 0; step < 120; step++) {
+                scheduler.runFor(random.nextInt(400));
+                act();
+            }
+            faults.heal();
+            scheduler.runUntil(world.network()::holdsNothingBack, Inspector.PATIENCE_MS);
+            // This one finds its clicks only in the Parquet files.
+            time.advanceTo(createdMs + 6 * DAY_MS);
+            inspector.await(ShardId.CONTROL, new RuleRequests.Create("last", terms(), "test"), _ -> true);
+            List<Rule> finished = inspector
+                    .await(
+                            ShardId.CONTROL,
+                            new RuleRequests.ListRules(Long.MAX_VALUE, 100),
+                            page -> page.rules().stream()
+                                    .allMatch(rule -> rule.outcome().state() == Rule.State.DONE
+                                            || rule.outcome().state() == Rule.State.RETRACTED))
+                    .rules();
+            time.advanceTo(createdMs + 8 * DAY_MS);
+            List<Truth> shards = archived(createdMs + 7 * DAY_MS);
+            List<Truth.Judged> rows =
+                    shards.stream().flatMap(shard -> shard.rows().stream()).toList();
+            finished.forEach(rule -> check(rule, rows, voidClicks(shards)));
+            return finished.stream()
+                    .mapToLong(rule -> rule.outcome().voidedClicks())
+                    .sum();
+        }
+
+        private void act() {
+            int kind = random.nextInt(40);
+            if (kind < 2 && rules < 4) {
+                send(ShardId.CONTROL, new RuleRequests.Create("key" + rules++, terms(), "test"));
+            } else if (kind == 2) {
+                send(ShardId.CONTROL, new RuleRequests.Retract(1 + random.nextInt(4), "test"));
+            } else if (kind < 5) {
+                time.advanceTo(Math.min(createdMs + 3 * DAY_MS, time.nowMs() + random.nextLong(DAY_MS / 2)));
+            } else {
+                for (int i = 0; i < 3; i++) {
+                    Attempt click = click();
+                    send(
+                            world.spec().clickShardOf(click.clickId()),
+                            new StoreAttempts(AttemptRows.pack(List.of(click)), 1));
+                }
+            }
+        }
+
+        /** Few minutes and ids, so that bursts grow late, and ids come again both within the horizon and after it. */
+        private Attempt click() {
+            long halfDayMs = time.nowMs() / (DAY_MS / 2) * (DAY_MS / 2) - random.nextInt(3) * (DAY_MS / 2);
+            return new Attempt(
+                    "c" + random.nextInt(400),
+                    1 + random.nextInt(2),
+                    1 + random.nextInt(2),
+                    halfDayMs + random.nextLong(2 * MINUTE_MS),
+                    random.nextInt(1000),
+                    source());
+        }
+
+        private RuleTerms terms() {
+            Long advertiserId = random.nextBoolean() ? 1L : null;
+            ClickFilter filter = new ClickFilter(
+                    advertiserId,
+                    advertiserId != null && random.nextBoolean() ? 2L : null,
+                    random.nextBoolean() ? source() : null,
+                    createdMs + (random.nextBoolean() ? -DAY_MS : random.nextLong(2 * MINUTE_MS)),
+                    createdMs + (1 + random.nextInt(3)) * DAY_MS + random.nextLong(2 * MINUTE_MS));
+            return new RuleTerms(filter, random.nextBoolean() ? 1 + random.nextInt(3) : null, "farm");
+        }
+
+        private String source() {
+            return Arrays.asList("a", "b", null).get(random.nextInt(3));
+        }
+
+        private void send(ShardId shard, Request<?> request) {
+            var _ = world.outside().callLeader(shard, request, TIMEOUT_MS);
+        }
+
+        private List<Truth> archived(long throughMs) {
+            List<Truth> all = new ArrayList<>();
+            for (ShardId shard : world.spec().shards(ShardId.Kind.CLICK)) {
+                Member holder = world.group(shard).members().getFirst();
+                List<ArchiveRows.Row> rows = inspector
+                        .await(
+                                shard,
+                                holder,
+                                new ReadManifest(Long.MIN_VALUE, Long.MAX_VALUE),
+                                found -> found.archivedThroughMs() >= throughMs
+                                        && found.missing().isEmpty())
+                        .segments()
+                        .stream()
+                        .flatMap(segment -> archive.of(segment, holder.disk().files()).stream())
+                        .toList();
+                all.add(Truth.of(world.spec().calendar(), rows));
+            }
+            return all;
+        }
+
+        private void check(Rule rule, List<Truth.Judged> rows, Set<Attempt> voidClicks) {
+            List<Attempt> matching = matching(rule.terms(), rows);
+            Set<String> expected = matching.stream()
+                    .map(click -> "rule-" + rule.id() + "-" + click.eventTimeMs() + " " + click.clickId())
+                    .collect(toSet());
+            Set<String> voids = given(rule, Verdict.Action.VOID, rows);
+            assertThat(voids).hasSize((int) rule.outcome().voidedClicks());
+            if (rule.retracted() == null) {
+                assertThat(voids).isEqualTo(expected);
+                assertThat(rule.outcome().voidedCostMicros().longValue())
+                        .isEqualTo(
+                                matching.stream().mapToLong(Attempt::costMicros).sum());
+            } else {
+                assertThat(voids).isSubsetOf(expected);
+            }
+            assertThat(given(rule, Verdict.Action.RETRACT, rows))
+                    .isEqualTo(rule.retracted() == null ? Set.of() : voids);
+            RuleRequests.Touched preview = inspector.ask(ShardId.CONTROL, new RuleRequests.Preview(rule.terms()));
+            List<Attempt> billed = matching.stream()
+                    .filter(click -> !voidClicks.contains(click))
+                    .toList();
+            assertThat(sum(preview, RuleRequests.PeriodShare::clicks)).isEqualTo(billed.size());
+            assertThat(sum(preview, RuleRequests.PeriodShare::alreadyVoid)).isEqualTo(matching.size() - billed.size());
+            assertThat(sum(preview, share -> share.costMicros().longValueExact()))
+                    .isEqualTo(billed.stream().mapToLong(Attempt::costMicros).sum());
+        }
+
+        private static long sum(RuleRequests.Touched preview, ToLongFunction<RuleRequests.PeriodShare> figure) {
+            return preview.periods().stream().mapToLong(figure).sum();
+        }
+
+        private static Set<Attempt> voidClicks(List<Truth> shards) {
+            Set<Attempt> clicks = new HashSet<>();
+            for (CountingModel.Change change :
+                    shards.stream().flatMap(shard -> shard.changes().stream()).toList()) {
+                switch (change.kind()) {
+                    case VOID -> clicks.add(change.click());
+                    case REINSTATE -> clicks.remove(change.click());
+                    case ON_TIME, LATE -> {}
+                }
+            }
+            return clicks;
+        }
+
+        private static List<Attempt> matching(RuleTerms terms, List<Truth.Judged> rows) {
+            ClickFilter filter = terms.filter();
+            List<Attempt> clicks = rows.stream()
+                    .filter(row -> row.item() instanceof Attempt && row.status() == ItemStatus.ACCEPTED)
+                    .map(row -> (Attempt) row.item())
+                    .filter(click -> click.eventTimeMs() >= filter.fromEventMs()
+                            && click.eventTimeMs() < filter.toEventMs()
+                            && (filter.advertiserId() == null || filter.advertiserId() == click.advertiserId())
+                            && (filter.adId() == null || filter.adId() == click.adId())
+                            && (filter.source() == null || filter.source().equals(click.source())))
+                    .toList();
+            Map<String, Long> bursts = clicks.stream().collect(groupingBy(Run::burst, counting()));
+            int limit = terms.maxClicksPerMinute() == null ? 0 : terms.maxClicksPerMinute();
+            return clicks.stream()
+                    .filter(click -> bursts.get(burst(click)) > limit)
+                    .toList();
+        }
+
+        private static String burst(Attempt click) {
+            return click.source() + " " + click.advertiserId() + " " + click.adId() + " "
+                    + click.eventTimeMs() / MINUTE_MS;
+        }
+
+        private static Set<String> given(Rule rule, Verdict.Action action, List<Truth.Judged> rows) {
+            List<Truth.Judged> given = rows.stream()
+                    .filter(row -> row.item() instanceof Verdict verdict
+                            && verdict.author().equals(rule.author())
+                            && verdict.action() == action)
+                    .toList();
+            assertThat(given).noneMatch(row -> row.status() == ItemStatus.PENDING);
+            return given.stream()
+                    .map(row -> (Verdict) row.item())
+                    .map(verdict -> verdict.verdictId() + " " + verdict.clickId())
+                    .collect(toSet());
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package clickledger.simulation;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.Sealing.Ad;
+import clickledger.core.ledger.Sealing.AdSum;
+import clickledger.core.ledger.Sealing.PartitionSum;
+import clickledger.core.ledger.Sealing.WindowSum;
+import clickledger.core.ledger.WindowDigest;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.Partitions;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Recounting;
+import clickledger.core.sealing.Seal;
+import clickledger.simulation.world.Disk;
+import clickledger.simulation.world.World;
+import clickledger.testkit.CountingModel;
+import clickledger.testkit.CountingModel.Change;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Stands in for DuckDB: recounts the Parquet files of the asked node with the simple model. It gives what is billed,
+ * and leaves the counts that a seal only reports at zero.
+ */
+final class ModelRecount implements World.NodeService {
+    private record Billed(List<Change> changes, Seal.ArchiveCut cut) {}
+
+    private static final long TIMEOUT_MS = 1000;
+
+    private final World world;
+    private final ArchiveRows archive;
+    private final BillingCalendar calendar;
+
+    ModelRecount(World world, ArchiveRows archive) {
+        this.world = world;
+        this.archive = archive;
+        calendar = world.spec().calendar();
+    }
+
+    @Override
+    public CompletableFuture<?> answer(int node, Request<?> request) {
+        return switch (request) {
+            case Recounting.Prepare _ -> CompletableFuture.completedFuture(Done.DONE);
+            case Recounting.Recount(ShardId shard, int period) ->
+                billed(node, shard, period).thenApply(billed -> new Recounting.Progress(result(billed, period)));
+            case Recounting.RecountAds(ShardId shard, int period, List<Integer> partitions) ->
+                billed(node, shard, period).thenApply(billed -> ads(billed, partitions));
+            case Recounting.RecountWindows(ShardId shard, int period, List<Ad> ads) ->
+                billed(node, shard, period).thenApply(billed -> windows(billed, ads));
+            default -> throw new IllegalArgumentException("the simulation has no service for " + request);
+        };
+    }
+
+    private CompletableFuture<Billed> billed(int node, ShardId shard, int period) {
+        return new ReadManifest(Long.MIN_VALUE, calendar.cutMs(period))
+                .allPages(page -> world.outside().callReplica(node, shard, page, TIMEOUT_MS))
+                .thenApply(
+                        manifest -> count(manifest, world.group(shard).on(node).disk(), period));
+    }
+
+    private Billed count(ArchiveManifest manifest, Disk disk, int period) {
+        var files = manifest.segments().stream()
+                .flatMap(segment -> segment.files().stream())
+                .toList();
+        if (manifest.archivedThroughMs() < calendar.cutMs(period)
+                || !files.stream().allMatch(file -> disk.has(file.ref()))) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "the archive has not reached the cut here");
+        }
+        List<ArchiveRows.Row> rows = new ArrayList<>();
+        for (ArchivedSegment segment : manifest.segments()) {
+            rows.addAll(archive.of(segment, disk.files()));
+        }
+        List<Change> changes = Truth.of(calendar, rows).changes().stream()
+                .filter(change -> change.billingPeriod() == period)
+                .toList();
+        return new Billed(
+                changes, new Seal.ArchiveCut(rows.size(), files.size(), "0".repeat(64), List.of(), List.of()));
+    }
+
+    private Recounting.Result result(Billed billed, int period) {
+        List<PartitionSum> partitions = new ArrayList<>();
+        group(billed, ModelRecount::partitionOf)
+                .forEach((partition, changes) ->
+                        partitions.add(new PartitionSum(partition, Truth.sum(changes), digest(changes))));
+        Amounts prior = Truth.sum(billed.changes().stream()
+                .filter(change -> calendar.periodOf(change.click().eventTimeMs()) < period)
+                .toList());
+        return new Recounting.Result(partitions, prior, 0, 0, 0, 0, billed.cut());
+    }
+
+    private static Recounting.Ads ads(Billed billed, List<Integer> partitions) {
+        List<AdSum> ads = new ArrayList<>();
+        group(
+                        billed,
+                        change -> new Ad(
+                                change.click().advertiserId(), change.click().adId()))
+                .forEach((ad, changes) -> {
+                    if (partitions.contains(partitionOf(changes.getFirst()))) {
+                        ads.add(new AdSum(ad.advertiserId(), ad.adId(), Truth.sum(changes), digest(changes)));
+                    }
+                });
+        return new Recounting.Ads(ads);
+    }
+
+    private static Recounting.Windows windows(Billed billed, List<Ad> ads) {
+        List<WindowSum> windows = new ArrayList<>();
+        Truth.sumBy(billed.changes(), Truth.Window::of).forEach((window, total) -> {
+            if (ads.contains(new Ad(window.advertiserId(), window.adId()))) {
+                int minute = (int) (window.startMs() / CountingModel.MINUTE_MS);
+                windows.add(new WindowSum(window.advertiserId(), window.adId(), minute, total));
+            }
+        });
+        return new Recounting.Windows(windows);
+    }
+
+    private static <K> Map<K, List<Change>> group(Billed billed, Function<Change, K> key) {
+        return billed.changes().stream().collect(groupingBy(key, LinkedHashMap::new, toList()));
+    }
+
+    private static int partitionOf(Change change) {
+        return Partitions.ofAdvertiser(change.click().advertiserId());
+    }
+
+    private static long digest(List<Change> changes) {
+        long digest = 0;
+        for (Change change : changes) {
+            Amounts delta = Truth.delta(change);
+            digest += WindowDigest.of(
+                    change.click().advertiserId(),
+                    change.click().adId(),
+                    change.windowStartMs(),
+                    delta.clicks(),
+                    delta.voided(),
+                    delta.costMicros().longValueExact());
+        }
+        return digest;
+    }
+}

@@ -1,0 +1,47 @@
+package clickledger.simulation;
+
+import clickledger.core.clicks.ClickShard;
+import clickledger.core.clicks.archive.ArchiveFormat;
+import clickledger.core.control.ControlReplica;
+import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.replica.Replica;
+import clickledger.storage.archive.ParquetArchive;
+import clickledger.storage.ids.SegmentedIdIndex;
+import clickledger.storage.runs.PackedRunStore;
+import clickledger.storage.verdicts.RunVerdictStore;
+
+/** The real replicas on the real storage code, with limits so small that a few clicks reach every one of them. */
+final class Product {
+    /** By node, since no answer may depend on how much memory a replica has. */
+    private static final long[] ID_MEMORY_BYTES = {1 << 20, 1, 16 << 10};
+
+    /** The node that has the most of it. */
+    static final int ROOMY_NODE = 3;
+
+    private static final long MAX_OUTBOX_BYTES = 1024;
+
+    private Product() {}
+
+    static Replica.Factory replicas() {
+        return replicas(new ParquetArchive());
+    }
+
+    static Replica.Factory replicas(ArchiveFormat archive) {
+        Replica.Factory ledger = LedgerReplica.factory(PackedRunStore::new, LedgerLimits.TINY);
+        return (context, checkpoint) -> switch (context.shard().kind()) {
+            case CLICK -> clicks(context.node(), archive).open(context, checkpoint);
+            case LEDGER -> ledger.open(context, checkpoint);
+            case CONTROL -> new ControlReplica(context, checkpoint);
+        };
+    }
+
+    static ClickShard.Builder clicks(int node, ArchiveFormat archive) {
+        long idBytes = ID_MEMORY_BYTES[node % ID_MEMORY_BYTES.length];
+        return new ClickShard.Builder(
+                SegmentedIdIndex.factory(idBytes, idBytes / 8, Runnable::run),
+                RunVerdictStore::open,
+                archive,
+                MAX_OUTBOX_BYTES);
+    }
+}

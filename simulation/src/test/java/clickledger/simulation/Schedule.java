@@ -1,0 +1,169 @@
+package clickledger.simulation;
+
+import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
+import static clickledger.testkit.CountingModel.DAY_MS;
+
+import clickledger.core.ledger.CountReads.ReadStatus;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetPeriod;
+import clickledger.core.sealing.Seal;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import clickledger.testkit.BorderTraffic;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** One seed's cluster, traffic and faults, from its creation to its audit. */
+final class Schedule {
+    /** How much a run did, which shows that it tested something. */
+    record Outcome(long fingerprint, int confirmed, int reads, int seals, long adjustments) {}
+
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final boolean miscounting;
+    private final World world;
+    private final ArchiveRows archive = new ArchiveRows();
+    private final Timekeeper time;
+    private final Writers writers;
+    private final Readers readers;
+    private final Faults faults;
+    private final Inspector inspector;
+    private final BorderTraffic traffic;
+
+    Schedule(long seed) {
+        this(seed, Setup.draw(seed), UnaryOperator.identity());
+    }
+
+    /** {@code tamper} lets a test plant a bug in the replicas. */
+    Schedule(long seed, Setup setup, UnaryOperator<Replica.Factory> tamper) {
+        scheduler = new Scheduler(seed);
+        random = scheduler.random();
+        miscounting = setup.miscounting();
+        world = new World(scheduler, setup.spec(), setup.nodes(), tamper.apply(setup.replicas()));
+        world.serveNodeRequests(new ModelRecount(world, archive));
+        time = new Timekeeper(world);
+        writers = new Writers(world);
+        readers = new Readers(world, time);
+        faults = new Faults(world);
+        inspector = new Inspector(world);
+        traffic = new BorderTraffic(new Random(seed), world.spec().calendar(), setup.clickIds());
+    }
+
+    World world() {
+        return world;
+    }
+
+    Faults faults() {
+        return faults;
+    }
+
+    /** For a restored cluster: its clients are the old one's, and may rely on what was confirmed before the gap. */
+    void continueFrom(Schedule old, long completeThroughMs) {
+        writers.sent.addAll(old.writers.sent);
+        writers.certainlyNotStored.addAll(old.writers.certainlyNotStored);
+        old.writers.confirmed.stream()
+                .filter(told -> told.stampMs() < completeThroughMs)
+                .forEach(writers.confirmed::add);
+        time.advanceTo(old.time.nowMs());
+    }
+
+    Outcome run() {
+        return audit(workAndSeal());
+    }
+
+    /** Audits only the seals, for replicas whose answers are known to be wrong. Returns the number of adjustments. */
+    long runToSeals() {
+        long endMs = workAndSeal();
+        return auditSeals(new ArchiveAudit(inspector, archive, writers).truths(endMs), endMs);
+    }
+
+    private long workAndSeal() {
+        faults.start();
+        work(20 + random.nextInt(150), scheduler.chance(0.03) ? 70 : 4);
+        faults.heal();
+        return sealAll();
+    }
+
+    /** Sends, reads and moves the clock, about six times a simulated second, for at most so many days. */
+    void work(int steps, int days) {
+        for (int step = 0; step < steps; step++) {
+            scheduler.runFor(random.nextInt(300));
+            readers.readSomething();
+            int kind = random.nextInt(20);
+            if (kind < 12) {
+                sendAttempts(1 + random.nextInt(6));
+            } else if (kind < 16) {
+                sendVerdicts(1 + random.nextInt(3));
+            } else if (kind < 18) {
+                long nextMs = traffic.nextTimeMs(time.nowMs());
+                time.advanceTo(nextMs < world.spec().createdAtMs() + days * DAY_MS ? nextMs : time.nowMs() + 1);
+            }
+        }
+    }
+
+    void sendVerdicts(int count) {
+        writers.sendVerdicts(Stream.generate(traffic::verdict).limit(count).toList());
+    }
+
+    /** Steady traffic: one request, and when it is answered, a step of the clock. */
+    void sendThenSkip(int attempts, long skipMs) {
+        sendAttempts(attempts);
+        scheduler.runUntil(writers::allAnswered, Inspector.PATIENCE_MS);
+        time.advanceTo(time.nowMs() + skipMs);
+        scheduler.runFor(100);
+    }
+
+    private void sendAttempts(int count) {
+        writers.sendAttempts(Stream.generate(() -> traffic.attempt(time.nowMs()))
+                .limit(count)
+                .toList());
+    }
+
+    /** Lets every period that has anything billed to it seal, and returns the last one's cut. */
+    long sealAll() {
+        boolean answered = scheduler.runUntil(writers::allAnswered, Inspector.PATIENCE_MS);
+        scheduler.check(answered, LIVE_AFTER_HEALING, () -> "a write is never confirmed");
+        // A lost request may still arrive, for as long as the network holds messages.
+        scheduler.runUntil(world.network()::holdsNothingBack, Inspector.PATIENCE_MS);
+        BillingCalendar calendar = world.spec().calendar();
+        int lastPeriod = calendar.periodOf(time.nowMs() + DAY_MS / 24);
+        long endMs = calendar.cutMs(lastPeriod);
+        time.advanceTo(endMs);
+        for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
+            inspector.await(ShardId.CONTROL, new GetPeriod(period), status -> status.seal() != null);
+        }
+        for (ShardId ledger : world.spec().shards(ShardId.Kind.LEDGER)) {
+            inspector.await(ledger, new ReadStatus(), status -> status.watermarkMs() >= endMs);
+        }
+        return endMs;
+    }
+
+    Outcome audit(long endMs) {
+        int lastPeriod = world.spec().calendar().firstUncutPeriod(endMs) - 1;
+        readers.readPeriods();
+        List<Truth> truths = new ArchiveAudit(inspector, archive, writers).run(endMs);
+        new LedgerAudit(inspector, readers, truths).run(miscounting);
+        new StoryAudit(inspector).run(truths, endMs);
+        long adjustments = auditSeals(truths, endMs);
+        int seals = lastPeriod - world.spec().firstPeriod() + 1;
+        return new Outcome(
+                scheduler.fingerprint(), writers.confirmed.size(), readers.counts.size(), seals, adjustments);
+    }
+
+    private long auditSeals(List<Truth> truths, long endMs) {
+        int lastPeriod = world.spec().calendar().firstUncutPeriod(endMs) - 1;
+        SealAudit audit = new SealAudit(inspector, truths);
+        long adjustments = 0;
+        for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
+            Seal seal = inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal();
+            audit.check(seal);
+            adjustments += seal.recount().adjustments();
+        }
+        return adjustments;
+    }
+}

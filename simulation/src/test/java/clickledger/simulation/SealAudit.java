@@ -1,0 +1,104 @@
+package clickledger.simulation;
+
+import static clickledger.simulation.world.Invariant.SEAL_IS_EXACT_AND_FINAL;
+
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.InvoiceReads.Invoice;
+import clickledger.core.ledger.InvoiceReads.Line;
+import clickledger.core.ledger.InvoiceReads.ListInvoices;
+import clickledger.core.ledger.InvoiceReads.ListLines;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.Seal;
+import clickledger.testkit.CountingModel.Change;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks every seal and invoice against the model, period by period. */
+final class SealAudit {
+    private record LineKey(long advertiserId, long adId, int servicePeriod) {}
+
+    private static final int MICRO_DIGITS = 6;
+
+    private final Inspector inspector;
+    private final ClusterSpec spec;
+    private final List<Truth> truths;
+    private final Map<Long, BigInteger> billedMicros = new HashMap<>();
+    private String previousHash = "0".repeat(64);
+    private long nextInvoiceNumber = 1;
+
+    SealAudit(Inspector inspector, List<Truth> truths) {
+        this.inspector = inspector;
+        this.truths = truths;
+        spec = inspector.world().spec();
+    }
+
+    /** Call it for each seal, oldest first. */
+    void check(Seal seal) {
+        List<Change> changes = truths.stream()
+                .flatMap(truth -> truth.changes().stream())
+                .filter(change -> change.billingPeriod() == seal.period())
+                .toList();
+        Amounts total = Truth.sum(changes);
+        expect(List.of(seal.clicks(), seal.costMicros()), List.of(total.clicks(), total.costMicros()), seal, "total");
+        expect(seal.previousHash(), previousHash, seal, "previous hash");
+        previousHash = seal.hash();
+        List<Long> cuts = truths.stream()
+                .map(truth -> truth.rows().stream()
+                        .filter(row -> row.stampMs() < seal.cutMs())
+                        .count())
+                .toList();
+        expect(seal.archives().stream().map(Seal.ArchiveCut::cutPosition).toList(), cuts, seal, "cut");
+        checkInvoices(seal, changes);
+    }
+
+    private void checkInvoices(Seal seal, List<Change> changes) {
+        Map<LineKey, Amounts> lines = new HashMap<>();
+        Map<Long, Amounts> invoiced = new HashMap<>();
+        for (ShardId shard : spec.shards(ShardId.Kind.LEDGER)) {
+            for (Line line : inspector
+                    .ask(shard, new ListLines(seal.period(), Readers.EVERYTHING))
+                    .lines()) {
+                lines.merge(
+                        new LineKey(line.advertiserId(), line.adId(), line.servicePeriod()),
+                        line.total(),
+                        Amounts::plus);
+            }
+            long first = seal.ledgers().get(shard.index()).firstInvoiceNumber();
+            for (Invoice invoice : inspector
+                    .ask(shard, new ListInvoices(seal.period(), first, Readers.EVERYTHING))
+                    .invoices()) {
+                expect(invoice.number(), nextInvoiceNumber++, seal, "next invoice number");
+                BigInteger before = billedMicros.getOrDefault(invoice.advertiserId(), BigInteger.ZERO);
+                BigInteger after = before.add(invoice.total().costMicros());
+                billedMicros.put(invoice.advertiserId(), after);
+                expect(invoice.amountDue(), rounded(after).subtract(rounded(before)), seal, "amount due");
+                invoiced.merge(invoice.advertiserId(), invoice.total(), Amounts::plus);
+            }
+        }
+        Map<LineKey, Amounts> owed = Truth.sumBy(
+                changes,
+                change -> new LineKey(
+                        change.click().advertiserId(),
+                        change.click().adId(),
+                        spec.calendar().periodOf(change.click().eventTimeMs())));
+        expect(lines, owed, seal, "lines");
+        Map<Long, Amounts> owedByAdvertiser = new HashMap<>();
+        owed.forEach((key, amounts) -> owedByAdvertiser.merge(key.advertiserId(), amounts, Amounts::plus));
+        expect(invoiced, owedByAdvertiser, seal, "invoices");
+    }
+
+    private BigInteger rounded(BigInteger micros) {
+        return new BigDecimal(micros, MICRO_DIGITS)
+                .setScale(spec.currencyDigits(), RoundingMode.HALF_EVEN)
+                .unscaledValue();
+    }
+
+    private void expect(Object actual, Object expected, Seal seal, String what) {
+        inspector.checkEqual(actual, expected, SEAL_IS_EXACT_AND_FINAL, "period " + seal.period() + "'s " + what);
+    }
+}

@@ -1,0 +1,38 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.simulation.Schedule.Outcome;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Random schedules of faults. docs/internals/simulation.md says how to run more of them, or to follow one. */
+class SimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
+    private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 1000);
+
+    @Test
+    void everyScheduleKeepsEveryInvariant() {
+        List<Outcome> outcomes = Runs.all(
+                LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(),
+                seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
+                seed -> new Schedule(seed).run());
+
+        System.out.printf(
+                "%,d schedules: %,d items confirmed, %,d dashboard reads, %,d seals, %,d adjustments%n",
+                outcomes.size(),
+                outcomes.stream().mapToLong(Outcome::confirmed).sum(),
+                outcomes.stream().mapToLong(Outcome::reads).sum(),
+                outcomes.stream().mapToLong(Outcome::seals).sum(),
+                outcomes.stream().mapToLong(Outcome::adjustments).sum());
+        assertThat(outcomes).allMatch(outcome -> outcome.confirmed() > 0 && outcome.seals() > 0);
+    }
+
+    @Test
+    void aSeedAlwaysTakesTheSameCourse() {
+        for (long seed = 0; seed < 10; seed++) {
+            assertThat(new Schedule(seed).run()).as("seed %d", seed).isEqualTo(new Schedule(seed).run());
+        }
+    }
+}

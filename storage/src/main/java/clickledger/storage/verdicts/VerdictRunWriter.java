@@ -1,0 +1,65 @@
+package clickledger.storage.verdicts;
+
+import clickledger.core.io.ByteWriter;
+import clickledger.core.io.CheckedFile;
+import clickledger.core.io.FileStore;
+import clickledger.core.model.ClickRules;
+import java.nio.ByteBuffer;
+
+/** Writes a run: a version byte, the items in order, the {@link Buckets} directory, and the ids that still wait. */
+final class VerdictRunWriter {
+    static final int VERSION = 1;
+    static final int WAITING_BYTES = Integer.BYTES + Long.BYTES;
+
+    private VerdictRunWriter() {}
+
+    /** {@code mostItems} sizes the directory; a merge doesn't know beforehand how many ids repeat. */
+    static RunInfo write(FileStore files, RunInfo.Span span, Iterable<Item> items, long mostItems) {
+        int buckets = Buckets.countFor(mostItems);
+        ByteBuffer directory = ByteBuffer.allocate(Buckets.directoryBytes(buckets));
+        boolean anyWaiting = false;
+        ByteWriter row = new ByteWriter(256);
+        long count = 0;
+        int started = 0;
+        try (CheckedFile.Writer out = new CheckedFile.Writer(files, span.fileName())) {
+            out.write(VERSION);
+            for (Item item : items) {
+                count++;
+                int bucket = Buckets.of(item.hash(), buckets);
+                for (; started <= bucket; started++) {
+                    directory.putLong(started * Buckets.SLOT_BYTES, out.position());
+                }
+                Buckets.add(directory, bucket * Buckets.SLOT_BYTES, item.hash());
+                row.truncate(0);
+                item.write(row);
+                out.write(row.array(), 0, row.size());
+                anyWaiting |= isWaiting(item, span);
+            }
+            long directoryAt = out.position();
+            for (; started <= buckets; started++) {
+                directory.putLong(started * Buckets.SLOT_BYTES, directoryAt);
+            }
+            out.write(directory.array());
+            int waiting = anyWaiting ? writeWaiting(out, span, items) : 0;
+            return new RunInfo(out.finish(), span, count, buckets, directoryAt, waiting);
+        }
+    }
+
+    /** A second pass, since a merge may have more of them than fit in memory. */
+    private static int writeWaiting(CheckedFile.Writer out, RunInfo.Span span, Iterable<Item> items) {
+        ByteBuffer pair = ByteBuffer.allocate(WAITING_BYTES);
+        int count = 0;
+        for (Item item : items) {
+            if (isWaiting(item, span)) {
+                pair.putInt(0, WaitingIds.fingerprint(item.hash())).putLong(Integer.BYTES, item.waitingSinceMs());
+                out.write(pair.array());
+                count++;
+            }
+        }
+        return count;
+    }
+
+    private static boolean isWaiting(Item item, RunInfo.Span span) {
+        return item.waitingSinceMs() >= span.newestMs() - ClickRules.VOID_WAIT_MS;
+    }
+}
