@@ -7,6 +7,7 @@
   <packaging>pom</packaging>
 
   <modules>
+    <module>raft</module>
     <module>core</module>
     <module>testkit</module>
     <module>storage</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>clickledger</groupId>
+      <artifactId>clickledger-raft</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>clickledger</groupId>
       <artifactId>clickledger-storage</artifactId>
       <version>${project.version}</version>
     </dependency>

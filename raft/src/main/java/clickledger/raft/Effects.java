@@ -1,0 +1,15 @@
+package clickledger.raft;
+
+/** All that a member does to the world. No method may wait, or call back into the member. */
+public interface Effects {
+    void send(MemberId to, Message message);
+
+    /** Starts a write. {@link Raft#synced} reports how many are durable, so one sync may serve many writes and groups. */
+    void write(Write write);
+
+    /** Asks for any member's checkpoint at or past {@code index}, to be given to {@link Raft#restore}. It may be asked again. */
+    void fetchCheckpoint(long index);
+
+    /** A number from 0 to {@code bound - 1}. */
+    int random(int bound);
+}

@@ -1,0 +1,247 @@
+package clickledger.raft;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leadership: replication, commits, reads, changes of voters and the transfer of the lead. Once the member
+ * has stepped down, it refuses everything.
+ */
+public final class Leader {
+    private record Read(long round, long index, LongConsumer then) {}
+
+    private final MemberId self;
+    private final long term;
+    private final Log log;
+    private final Output output;
+    private final Tuning tuning;
+    private final Map<MemberId, Follower> followers = new LinkedHashMap<>();
+    private final ArrayDeque<Read> reads = new ArrayDeque<>();
+    private List<MemberId> learners = List.of();
+    private long syncedIndex = -1;
+    private long round;
+    private @Nullable MemberId successor;
+    private int transferTicks;
+    private boolean ended;
+
+    Leader(MemberId self, long term, Log log, Output output, Tuning tuning) {
+        this.self = self;
+        this.term = term;
+        this.log = log;
+        this.output = output;
+        this.tuning = tuning;
+    }
+
+    public long term() {
+        return term;
+    }
+
+    /** Whether an entry of its own term is committed. Only then does it know all that earlier leaders committed. */
+    public boolean isReady() {
+        return !ended && log.term(log.commitIndex()) == term;
+    }
+
+    public boolean isTransferring() {
+        return successor != null;
+    }
+
+    public Collection<Follower> followers() {
+        return Collections.unmodifiableCollection(followers.values());
+    }
+
+    /** Appends a command as the log's last entry, or says that it can't now. It may still be lost. */
+    public boolean propose(Payload payload) {
+        if (!isReady() || isTransferring()) {
+            return false;
+        }
+        append(new Entry.Command(term, payload));
+        return true;
+    }
+
+    /**
+     * ReadIndex. Gives an index that covers all that was committed before this call, once a quorum has shown after the call
+     * that it knows no later term. It gives nothing if this leader steps down first. {@code then} must not call the member.
+     *
+     * @return false if it can't now
+     */
+    public boolean read(LongConsumer then) {
+        if (!isReady()) {
+            return false;
+        }
+        reads.add(new Read(round + 1, log.commitIndex(), then));
+        heartbeat();
+        confirmReads();
+        return true;
+    }
+
+    /** Starts a round of heartbeats. Call it several times in each election timeout. */
+    public void heartbeat() {
+        if (!ended) {
+            round++;
+            followers.values().forEach(follower -> follower.heartbeat(round));
+        }
+    }
+
+    /** Names the members that get entries though they don't vote, so that they can catch up before they do. */
+    public void setLearners(List<MemberId> members) {
+        if (!ended) {
+            learners = List.copyOf(members);
+            trackFollowers();
+        }
+    }
+
+    /** Starts to change the voters by joint consensus, or says that it can't now. This or a later leader completes it. */
+    public boolean changeVoters(List<MemberId> next) {
+        if (next.isEmpty() || Set.copyOf(next).size() < next.size()) {
+            throw new IllegalArgumentException("these can't be the voters: " + next);
+        }
+        if (!isReady() || isTransferring() || !log.hasSettledVoters()) {
+            return false;
+        }
+        append(new Entry.Change(term, new Voters(next, log.voters().current())));
+        return true;
+    }
+
+    /** Takes no more proposals, and asks a voter to stand once it has all entries. It gives up after an election timeout. */
+    public boolean transfer(MemberId to) {
+        if (ended
+                || isTransferring()
+                || to.equals(self)
+                || !log.voters().current().contains(to)) {
+            return false;
+        }
+        successor = to;
+        transferTicks = tuning.electionTicks();
+        offerLead();
+        return true;
+    }
+
+    void begin() {
+        trackFollowers();
+        append(new Entry.Change(term, log.voters()));
+    }
+
+    /** Says whether it still hears a quorum. */
+    boolean tick() {
+        followers.values().forEach(Follower::tick);
+        if (successor != null && --transferTicks == 0) {
+            successor = null;
+        }
+        return log.voters()
+                .isQuorum(member -> member.equals(self) || follower(member).isAnswering());
+    }
+
+    /** Takes an answer of its own term. */
+    void receive(MemberId from, Message answer) {
+        Follower follower = followers.get(from);
+        if (follower == null) {
+            return;
+        }
+        switch (answer) {
+            case Message.Heard heard -> {
+                follower.heard(heard);
+                confirmReads();
+            }
+            case Message.Appended appended -> {
+                follower.appended(appended);
+                advanceCommit();
+            }
+            case Message.Rejected rejected -> follower.rejected(rejected);
+            default -> throw new IllegalArgumentException("not an answer to a leader: " + answer);
+        }
+    }
+
+    /** Whether a committed change has left it out of the voters. */
+    boolean isRemoved() {
+        return isReady() && log.hasSettledVoters() && !log.voters().contains(self);
+    }
+
+    /** Spares the group an election timeout when its leader has been removed. */
+    void nameHeir() {
+        log.voters().current().stream()
+                .max(Comparator.comparingLong(member -> follower(member).matchIndex()))
+                .ifPresent(heir -> output.send(heir, new Message.TakeOver(term)));
+    }
+
+    void end() {
+        ended = true;
+    }
+
+    /** The followers get the entry while this member syncs it. Its own copy counts only afterwards. */
+    private void append(Entry entry) {
+        log.append(entry);
+        long index = log.lastIndex();
+        output.write(new Write.Entries(index, List.of(entry)));
+        if (entry instanceof Entry.Change) {
+            trackFollowers();
+        }
+        followers.values().forEach(Follower::sendEntries);
+        output.afterSync(() -> {
+            if (!ended) {
+                syncedIndex = index;
+                advanceCommit();
+            }
+        });
+    }
+
+    private void advanceCommit() {
+        long index = log.voters()
+                .reachedByQuorum(member ->
+                        member.equals(self) ? syncedIndex : follower(member).matchIndex());
+        // An entry of an earlier term may be replaced even though a majority has it, so it commits only with a later
+        // one.
+        if (index > log.commitIndex() && log.term(index) == term) {
+            log.commit(index);
+            if (log.voters().isJoint() && log.changeIndex() <= index) {
+                append(new Entry.Change(term, Voters.of(log.voters().current())));
+            }
+        }
+        offerLead();
+    }
+
+    private void confirmReads() {
+        long confirmedRound = log.voters()
+                .reachedByQuorum(
+                        member -> member.equals(self) ? round : follower(member).round());
+        while (!reads.isEmpty() && reads.getFirst().round() <= confirmedRound) {
+            Read read = reads.removeFirst();
+            read.then().accept(read.index());
+        }
+    }
+
+    /** It waits for the last commit too, so that no proposer is left in doubt. */
+    private void offerLead() {
+        Follower heir = successor == null ? null : followers.get(successor);
+        if (heir != null && heir.matchIndex() == log.lastIndex() && log.commitIndex() == log.lastIndex()) {
+            output.send(heir.id(), new Message.TakeOver(term));
+        }
+    }
+
+    private void trackFollowers() {
+        Set<MemberId> wanted = new LinkedHashSet<>(log.voters().all());
+        wanted.addAll(learners);
+        wanted.remove(self);
+        followers.keySet().retainAll(wanted);
+        for (MemberId member : wanted) {
+            if (!followers.containsKey(member)) {
+                Follower follower = new Follower(member, term, log, output, tuning);
+                followers.put(member, follower);
+                follower.probe();
+            }
+        }
+    }
+
+    private Follower follower(MemberId voter) {
+        return Objects.requireNonNull(followers.get(voter));
+    }
+}
