@@ -6,7 +6,7 @@ import java.util.List;
 /** A member's log as it will be once its writes are durable. Only {@link Raft} changes it. */
 public final class Log {
     /** What an entry weighs besides its payload, so that limits in bytes bound small entries too. */
-    public static final int ENTRY_BYTES = 64;
+    public static final int ENTRY_BYTES = 1 << 10;
 
     /**
      * Each entry carries the voters in force at it, so no truncation can leave outdated ones behind.

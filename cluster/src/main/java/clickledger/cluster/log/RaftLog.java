@@ -1,0 +1,54 @@
+package clickledger.cluster.log;
+
+import clickledger.core.replica.Done;
+import clickledger.raft.Base;
+import clickledger.raft.MemberId;
+import clickledger.raft.Stored;
+import clickledger.raft.Write;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+
+/** The durable writes of one Raft member. Its methods and callbacks run on the node's loop, and none waits. */
+public interface RaftLog {
+    MemberId self();
+
+    /** What the log held when it was opened, all of it durable and marked. Its payloads are {@link LogPayload}s. Asked once. */
+    Stored takeStored();
+
+    /**
+     * Lets writes begin.
+     *
+     * @param onSynced hears how many of this object's writes are durable and marked
+     * @param onFailure hears once that the log must be closed and opened again: a write failed, or a peer has shown that the
+     *     log is not to be believed
+     */
+    void start(LongConsumer onSynced, Consumer<Throwable> onFailure);
+
+    /** Starts a write, whose payloads are {@link LogPayload}s. Those that come during one sync share the next. */
+    void write(Write write);
+
+    /** For how long the oldest write that is not durable has waited, or zero. */
+    long unsyncedForMs();
+
+    /** Whether Raft messages may go to that node and come from it: it has returned its mark for this log, and that is covered. */
+    boolean isVouchedForBy(int node);
+
+    /** The highest index up to {@code index} at which a trim would free a file, if there is one. */
+    OptionalLong trimPoint(long index);
+
+    /** Lets go of the entries up to a {@link #trimPoint}, which a durable checkpoint covers. */
+    void trim(Base base);
+
+    /**
+     * Reads the log through. It fails if the log is damaged.
+     *
+     * @param pace is told the bytes of each piece, and says when to go on
+     */
+    CompletableFuture<Done> scrub(IntFunction<CompletableFuture<Done>> pace);
+
+    /** Completes once nothing touches its files any more. Writes that are not durable by then may be lost. */
+    CompletableFuture<Done> close();
+}

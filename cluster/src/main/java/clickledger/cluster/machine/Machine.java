@@ -1,0 +1,33 @@
+package clickledger.cluster.machine;
+
+import clickledger.core.io.DamagedFileException;
+import java.time.InstantSource;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that a node's replication knows of the world, besides the network. So the seeded simulation runs the same code as a
+ * real node.
+ */
+public interface Machine {
+    /** The data folder. */
+    Disk data();
+
+    /** The configuration folder, which outlives the data disk and vouches for it. */
+    Disk config();
+
+    NodeLoop loop();
+
+    /**
+     * A loop for one run of a replica. The listeners may be called on any thread.
+     *
+     * @param onFailure hears of a task that threw, which has stopped the loop
+     * @param onDamage hears of each damaged file that work off the loop meets
+     */
+    ReplicaLoop newReplicaLoop(String name, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage);
+
+    InstantSource wallClock();
+
+    /** Unpredictable enough for ids. Safe for any thread. */
+    RandomGenerator random();
+}

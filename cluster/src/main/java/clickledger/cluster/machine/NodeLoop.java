@@ -1,0 +1,32 @@
+package clickledger.cluster.machine;
+
+import clickledger.core.replica.Done;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * The one thread on which a node's Raft members, logs and disk identity run, so that they need no locks. Nothing on it may
+ * wait. Its methods are safe for any thread.
+ */
+public interface NodeLoop extends Executor {
+    void schedule(long delayMs, Runnable task);
+
+    /** The monotonic clock, from an arbitrary start. */
+    long elapsedMs();
+
+    /** Runs work that waits for a disk on another thread. The future completes on the loop. Each caller bounds its share. */
+    <T> CompletableFuture<T> blocking(Callable<T> work);
+
+    /** The same outcome, delivered on the loop. */
+    default <T> CompletableFuture<T> adopt(CompletableFuture<T> outcome) {
+        return outcome.whenCompleteAsync((_, _) -> {}, this);
+    }
+
+    /** Completes on the loop, after the delay. */
+    default CompletableFuture<Done> after(long delayMs) {
+        CompletableFuture<Done> elapsed = new CompletableFuture<>();
+        schedule(delayMs, () -> elapsed.complete(Done.DONE));
+        return elapsed;
+    }
+}
