@@ -7,26 +7,25 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CancellationException;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.duckdb.DuckDBAppender;
-import org.duckdb.DuckDBChunkedResult;
+import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
-import org.duckdb.DuckDBPreparedStatement;
-import org.duckdb.DuckDBReadableVector;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBScalarFunction;
+import org.duckdb.DuckDBScalarFunctionBuilder;
 
 /**
  * A throwaway embedded DuckDB, held to its limits, which loads nothing from the network. Its SQL may name values as
@@ -38,25 +37,10 @@ public final class Database implements AutoCloseable {
         void read(ResultSet row) throws SQLException;
     }
 
-    /** The values are in the table once this is closed. */
-    record Column(Connection connection, DuckDBAppender appender) implements AutoCloseable {
-        void append(long[] values) {
-            try {
-                appender.beginRow().append(values).endRow();
-            } catch (SQLException e) {
-                throw failure(e);
-            }
-        }
-
-        @Override
-        public void close() {
-            try (connection;
-                    appender) {
-                // Closing alone would hide a failure to store the last values.
-                appender.flush();
-            } catch (SQLException e) {
-                throw failure(e);
-            }
+    /** A statement needed more memory and disk than the limits give. */
+    static final class OutOfRoomException extends IllegalStateException {
+        OutOfRoomException(String message, SQLException cause) {
+            super(message, cause);
         }
     }
 
@@ -73,7 +57,6 @@ public final class Database implements AutoCloseable {
         settings.setProperty("memory_limit", limits.memoryBytes() + "B");
         settings.setProperty("temp_directory", spillFolder.toString());
         settings.setProperty("preserve_insertion_order", "false");
-        settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
         try {
             connection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
         } catch (SQLException e) {
@@ -126,6 +109,7 @@ public final class Database implements AutoCloseable {
         }
     }
 
+    /** For a small result, which it holds whole. */
     public void query(String sql, RowReader reader) {
         try (Statement statement = statement();
                 ResultSet rows = statement.executeQuery(expand(sql))) {
@@ -137,37 +121,46 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Gives the values of a result that has one {@code BIGINT} column, in chunks, with far less work a row than {@link #query}. */
-    void stream(String sql, Consumer<long[]> into) {
-        requireRunning();
-        try (DuckDBPreparedStatement statement = connection.prepare(expand(sql));
-                DuckDBChunkedResult result = statement.query()) {
-            while (result.nextChunk()) {
-                DuckDBReadableVector column = result.chunk().vector(0);
-                long[] values = new long[(int) column.rowCount()];
-                Arrays.setAll(values, column::getLong);
-                into.accept(values);
-            }
-        } catch (SQLException e) {
-            throw failure(e);
-        }
-    }
-
-    /** Opens a table of one {@code BIGINT[]} column for writing, also while a result is being read. */
-    Column appendTo(String table) {
+    /** For a result of any size. An error still fails it, but the driver may lose the error's text. */
+    public void stream(String sql, RowReader reader) {
+        execute("SET " + DuckDBDriver.JDBC_STREAM_RESULTS + " = true");
         try {
-            DuckDBConnection own = connection.duplicate();
-            return new Column(own, own.createAppender(table));
+            query(sql, reader);
+        } finally {
+            execute("SET " + DuckDBDriver.JDBC_STREAM_RESULTS + " = false");
+        }
+    }
+
+    /**
+     * Lets SQL call Java on a chunk of values at a time, from several threads at once. This is the fast way to get
+     * values out: the driver's chunked results are as fast, but end in silence at an error.
+     */
+    void define(String name, DuckDBColumnType result, DuckDBScalarFunction function, DuckDBColumnType... parameters) {
+        try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
+            builder.withName(name)
+                    .withParameters(parameters)
+                    .withReturnType(result)
+                    .withVectorizedFunction(function)
+                    .withVolatile()
+                    .register(connection);
         } catch (SQLException e) {
             throw failure(e);
         }
     }
 
-    /** The one value of a query's result. */
+    /** The one value of a query's result. Fails if there is none, which JDBC would give as 0. */
     public long number(String sql) {
-        long[] value = new long[1];
-        query(sql, row -> value[0] = row.getLong(1));
-        return value[0];
+        List<Long> found = new ArrayList<>();
+        query(sql, row -> {
+            long value = row.getLong(1);
+            if (!row.wasNull()) {
+                found.add(value);
+            }
+        });
+        if (found.size() != 1) {
+            throw new IllegalStateException("a query gave " + found.size() + " numbers in place of one: " + sql);
+        }
+        return found.getFirst();
     }
 
     @Override
@@ -199,6 +192,8 @@ public final class Database implements AutoCloseable {
     private static IllegalStateException failure(SQLException cause) {
         String firstLine =
                 String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
-        return new IllegalStateException("DuckDB: " + firstLine, cause);
+        return firstLine.contains("Out of Memory Error") || firstLine.contains("No space left on device")
+                ? new OutOfRoomException("DuckDB: " + firstLine, cause)
+                : new IllegalStateException("DuckDB: " + firstLine, cause);
     }
 }

@@ -6,8 +6,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads the conflicts and unmatched verdicts that {@link PeriodRecount#saveFindings} wrote, in the order of the log. */
-public record Findings(Path file) {
+/** Reads the conflicts and unmatched verdicts that {@link PeriodRecount#moveFindings} left, in the order of the log. */
+public record Findings(Path folder) {
     /** A duplicate, beside the fields of the click that it repeats. */
     public record Conflict(
             long position,
@@ -28,6 +28,10 @@ public record Findings(Path file) {
     }
 
     private static final Limits LIMITS = new Limits(1, 128 << 20, 0);
+
+    public long sizeBytes() {
+        return SavedRows.sizeBytes(folder);
+    }
 
     public List<Conflict> conflicts(long fromPosition, int limit) {
         return page(
@@ -61,8 +65,12 @@ public record Findings(Path file) {
 
     private <T> List<T> page(String kind, long fromPosition, int limit, Reader<T> reader) {
         List<T> page = new ArrayList<>();
-        try (Database database = new Database(LIMITS, file.resolveSibling("spill"))) {
-            database.set("findings", Database.parquet(List.of(file)));
+        List<Path> files = SavedRows.filesIn(folder);
+        if (files.isEmpty()) {
+            return page;
+        }
+        try (Database database = new Database(LIMITS, folder.resolveSibling("spill"))) {
+            database.set("findings", Database.parquet(files));
             database.query(
                     "FROM ${findings} WHERE " + kind + " AND position >= " + fromPosition + " ORDER BY position LIMIT "
                             + limit,

@@ -1,15 +1,23 @@
 package clickledger.recount;
 
 /**
- * What one recount may use. Less memory means fewer threads and more ranges of ids, never another result.
+ * What one recount may use. Less memory or disk means fewer threads and more ranges of ids, never another result.
  *
+ * @param reserveBytes the free space that the disk keeps for sealing
  * @param rangeBytes the memory that the work on one range of ids is planned for
  */
-public record Limits(int threads, long memoryBytes, long spillBytes, long rangeBytes) {
+public record Limits(int threads, long memoryBytes, long spillBytes, long rangeBytes, long reserveBytes) {
     private static final long BYTES_A_THREAD = 128L << 20;
 
     /** What a gathered row takes while it is sorted and joined. */
     private static final int BYTES_PER_HISTORY_ROW = 400;
+
+    /** What a suspect takes until it is judged: two gathered rows and what is found of them. */
+    private static final int BYTES_PER_SUSPECT = 400;
+
+    public Limits(int threads, long memoryBytes, long spillBytes, long rangeBytes) {
+        this(threads, memoryBytes, spillBytes, rangeBytes, 0);
+    }
 
     public Limits(int threads, long memoryBytes, long spillBytes) {
         this(
@@ -17,6 +25,21 @@ public record Limits(int threads, long memoryBytes, long spillBytes, long rangeB
                 Math.max(BYTES_A_THREAD, memoryBytes),
                 spillBytes,
                 Math.max(BYTES_A_THREAD, memoryBytes) * 3 / 4);
+    }
+
+    public Limits withReserve(long bytes) {
+        return new Limits(threads, memoryBytes, spillBytes, rangeBytes, bytes);
+    }
+
+    /** Spilling leaves the disk above its reserve if it can, and always leaves most of it to the logs and the ledger. */
+    Limits withFreeDisk(long freeBytes) {
+        long roomBytes = Math.max((freeBytes - reserveBytes) / 2, freeBytes / 4);
+        return new Limits(threads, memoryBytes, Math.min(spillBytes, roomBytes), rangeBytes, reserveBytes);
+    }
+
+    /** Into how many parts the suspects must be divided, for the rows of each to fit in the spill and in the memory that judging leaves. */
+    long passesOver(long suspects) {
+        return Math.ceilDiv(suspects * BYTES_PER_SUSPECT, rangeBytes / 3 + spillBytes);
     }
 
     long rangesOfHashes(long rows) {

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.SegmentFiles.Kind;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -13,11 +12,13 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * Recounts what one click shard's archive bills to one period. It advances in slices of stamps, which add up to the
  * same result however they are cut, so most of the work can be done before the period's cut. Between calls it holds
- * only totals and a few small files. For one thread at a time; discard it after a failure.
+ * only totals, and files of corrections and findings while the disk has room. For one thread at a time. After a
+ * failure it refuses to go on.
  */
 public final class PeriodRecount implements AutoCloseable {
     /** One ad of one advertiser. */
@@ -26,16 +27,23 @@ public final class PeriodRecount implements AutoCloseable {
     /** One ad in one minute. */
     public record Window(long advertiserId, long adId, long startMs) {}
 
+    /** A pass that runs out of room is divided into so many. */
+    private static final int PARTS_OF_A_PASS = 4;
+
+    /** If so few ids don't fit, a single one is the cause, and dividing further is no use. */
+    private static final double SMALLEST_SHARE = 1e-4;
+
     private final PeriodBorders borders;
     private final ProvenArchive archive;
     private final Limits limits;
     private final Scratch scratch;
-    private final List<Path> corrections = new ArrayList<>();
-    private final List<Path> findings = new ArrayList<>();
+    private final SavedRows corrections;
+    private final SavedRows findings;
     private final SortedMap<Integer, Totals> partitions = new TreeMap<>();
     private Totals priorPeriods = Totals.ZERO;
     private Counts counts = Counts.ZERO;
     private long throughMs;
+    private boolean unfinished;
 
     /**
      * Starts with nothing counted.
@@ -43,46 +51,44 @@ public final class PeriodRecount implements AutoCloseable {
      * @param locate gives the path of an archive file
      * @param scratchParent where it makes a folder of its own
      */
-    public PeriodRecount(PeriodBorders borders, Function<String, Path> locate, Limits limits, Path scratchParent) {
+    public PeriodRecount(
+            PeriodBorders borders, ShardShare shard, Function<String, Path> locate, Limits limits, Path scratchParent) {
         this.borders = borders;
-        this.archive = new ProvenArchive(locate);
+        this.archive = new ProvenArchive(shard, locate);
         this.limits = limits;
         this.scratch = new Scratch(scratchParent);
+        this.corrections = new SavedRows(scratch.resolve("corrections"), "corrections", 16);
+        this.findings = new SavedRows(scratch.resolve("findings"), "(FROM findings ORDER BY position)", 64);
         this.throughMs = borders.firstStampMs();
     }
 
     /**
      * Counts the rows that are stamped before {@code toMs} or the cut, whichever is earlier.
      *
-     * @param manifest in order, and with every row before that time
+     * @param manifest gives the segments in order, at least from a stamp on, and with every row before that time
      * @throws BrokenArchiveException if a file that it needs is not as the manifest says
      */
-    public void advance(List<SegmentFiles> manifest, long toMs) {
+    public void advance(LongFunction<List<SegmentFiles>> manifest, long toMs) {
+        requireSound();
         long fromMs = throughMs;
         throughMs = Math.clamp(toMs, fromMs, borders.cutMs());
+        unfinished = true;
         archive.update(manifest);
-        List<SegmentFiles> attempts = archive.overlapping(Kind.ATTEMPTS, fromMs, throughMs - 1);
-        List<SegmentFiles> verdicts = archive.overlapping(Kind.VERDICTS, fromMs - PeriodBorders.DAY_MS, throughMs - 1);
-        if (throughMs == fromMs || (attempts.isEmpty() && verdicts.isEmpty())) {
-            return;
-        }
-        try (Database database = open(fromMs)) {
-            archive.proveWhole(database, fromMs, throughMs - 1);
-            counts = counts.plus(new SliceRecount(database, archive, limits, borders.endMs(), fromMs, throughMs).run());
-            Path saved = save(database, "corrections", scratch.resolve("corrections-" + corrections.size()));
-            corrections.add(saved);
-            findings.add(save(database, "findings", scratch.resolve("findings-" + findings.size())));
-            defineChanges(database, attempts, List.of(saved));
-            String keys = "partition_of(advertiser_id), event_time_ms < " + borders.startMs();
-            totals(database, keys, "true", row -> {
-                Totals totals = Totals.read(row, 3);
-                partitions.merge(row.getInt(1), totals, Totals::plus);
-                if (row.getBoolean(2)) {
-                    priorPeriods = priorPeriods.plus(totals);
-                }
-                counts = counts.plus(new Counts(row.getLong("invalid"), 0, 0, 0));
+        if (hasRowsFrom(fromMs)) {
+            try (Database database = open(fromMs, room())) {
+                archive.proveWhole(database, fromMs, throughMs - 1);
+                defineChanges(database, attemptsFrom(fromMs), "corrections");
+                addChanges(database);
+            }
+            pass(fromMs, HashSlice.ALL, (database, found) -> {
+                counts = counts.plus(found);
+                defineChanges(database, List.of(), "corrections");
+                addChanges(database);
+                corrections.add(database, room().spillBytes());
+                findings.add(database, room().spillBytes());
             });
         }
+        unfinished = false;
     }
 
     /** Every row stamped before this time is counted. */
@@ -109,7 +115,12 @@ public final class PeriodRecount implements AutoCloseable {
         return Collections.unmodifiableSortedMap(archive.hashesRead());
     }
 
-    /** Gives the totals of each ad in the ledger partitions, in no order. */
+    /** The sum of the digests of the period's own segments, from the one that starts at a position on. */
+    public long rowsDigest(long fromPosition) {
+        return archive.provenDigests().tailMap(fromPosition).values().stream().reduce(0L, Long::sum);
+    }
+
+    /** Gives the totals of each ad in the ledger partitions, in no order and perhaps in parts. */
     public void ads(Collection<Integer> ofPartitions, BiConsumer<Ad, Totals> into) {
         String filter = "partition_of(advertiser_id) IN "
                 + ofPartitions.stream().map(String::valueOf).collect(joining(", ", "(", ")"));
@@ -120,7 +131,7 @@ public final class PeriodRecount implements AutoCloseable {
                 row -> into.accept(new Ad(row.getLong(1), row.getLong(2)), Totals.read(row, 3))));
     }
 
-    /** Gives the totals of each window of the ads, in no order. */
+    /** Gives the totals of each window of the ads, in no order and perhaps in parts. */
     public void windows(Collection<Ad> ofAds, BiConsumer<Window, Totals> into) {
         String filter = "(advertiser_id, ad_id) IN (SELECT (a::BIGINT, b::BIGINT) FROM (VALUES "
                 + ofAds.stream()
@@ -134,24 +145,36 @@ public final class PeriodRecount implements AutoCloseable {
                 row -> into.accept(new Window(row.getLong(1), row.getLong(2), row.getLong(3)), Totals.read(row, 4))));
     }
 
-    /** Writes the conflicts and unmatched verdicts for {@link Findings}, and no file if there are none. */
-    public void saveFindings(Path file) {
-        if (counts.conflicts() + counts.unmatchedVerdicts() > 0) {
-            try (Database database = new Database(limits, scratch.resolve("spill"))) {
-                save(database, "(FROM " + Database.parquet(findings) + " ORDER BY position)", file);
-            }
-        }
+    /**
+     * Moves the conflicts and unmatched verdicts to a new folder, for {@link Findings}. Call it once, at the end.
+     *
+     * @return false if the disk had no room for them
+     */
+    public boolean moveFindings(Path folder) {
+        requireSound();
+        return findings.moveTo(folder);
     }
 
-    /** Runs queries on the view {@code changes} (see {@code changes.sql}), unless there was nothing to count. */
+    /**
+     * Runs queries on the view {@code changes} (see {@code changes.sql}), once for each of any number of parts that add
+     * up to the whole.
+     */
     public void withChanges(Consumer<Database> queries) {
-        if (corrections.isEmpty()) {
+        requireSound();
+        long fromMs = borders.firstStampMs();
+        if (!hasRowsFrom(fromMs)) {
             return;
         }
-        try (Database database = open(borders.firstStampMs())) {
-            defineChanges(
-                    database, archive.overlapping(Kind.ATTEMPTS, borders.firstStampMs(), throughMs - 1), corrections);
+        List<Path> saved = corrections.files();
+        try (Database database = open(fromMs, room())) {
+            defineChanges(database, attemptsFrom(fromMs), saved.isEmpty() ? "corrections" : Database.parquet(saved));
             queries.accept(database);
+        }
+        if (!corrections.isWhole()) {
+            pass(fromMs, HashSlice.ALL, (database, _) -> {
+                defineChanges(database, List.of(), "corrections");
+                queries.accept(database);
+            });
         }
     }
 
@@ -160,8 +183,73 @@ public final class PeriodRecount implements AutoCloseable {
         scratch.close();
     }
 
-    private Database open(long fromMs) {
-        Database database = new Database(limits, scratch.resolve("spill"));
+    /** A slice that failed half way is in some of the totals and not in others. */
+    private void requireSound() {
+        if (unfinished) {
+            throw new IllegalStateException("an earlier step of this recount failed");
+        }
+    }
+
+    private boolean hasRowsFrom(long fromMs) {
+        return fromMs < throughMs
+                && !(attemptsFrom(fromMs).isEmpty()
+                        && archive.overlapping(Kind.VERDICTS, fromMs - PeriodBorders.DAY_MS, throughMs - 1)
+                                .isEmpty());
+    }
+
+    private List<SegmentFiles> attemptsFrom(long fromMs) {
+        return archive.overlapping(Kind.ATTEMPTS, fromMs, throughMs - 1);
+    }
+
+    /**
+     * Judges a range of ids, in as many passes over the files as it takes for each pass to fit in memory and on the
+     * disk. The tables {@code corrections} and {@code findings} of each pass go to the caller.
+     */
+    private void pass(long fromMs, HashSlice ids, BiConsumer<Database, Counts> into) {
+        Limits room = room();
+        boolean divisible = ids.share() > SMALLEST_SHARE;
+        long parts;
+        Counts found = null;
+        try (Database database = open(fromMs, room)) {
+            try {
+                SliceRecount slice = new SliceRecount(database, archive, room, ids, borders.endMs(), fromMs, throughMs);
+                parts = room.passesOver(slice.findSuspects());
+                if (parts <= 1 || !divisible) {
+                    found = slice.judgeSuspects();
+                }
+            } catch (Database.OutOfRoomException e) {
+                if (!divisible) {
+                    throw e;
+                }
+                parts = PARTS_OF_A_PASS;
+            }
+            if (found != null) {
+                into.accept(database, found);
+                return;
+            }
+        }
+        // One more, since the parts are not exactly equal.
+        ids.split(parts + 1).forEach(part -> pass(fromMs, part, into));
+    }
+
+    private void addChanges(Database database) {
+        String keys = "partition_of(advertiser_id), event_time_ms < " + borders.startMs();
+        totals(database, keys, "true", row -> {
+            Totals totals = Totals.read(row, 3);
+            partitions.merge(row.getInt(1), totals, Totals::plus);
+            if (row.getBoolean(2)) {
+                priorPeriods = priorPeriods.plus(totals);
+            }
+            counts = counts.plus(new Counts(row.getLong("invalid"), 0, 0, 0));
+        });
+    }
+
+    private Limits room() {
+        return limits.withFreeDisk(scratch.freeBytes());
+    }
+
+    private Database open(long fromMs, Limits room) {
+        Database database = new Database(room, scratch.resolve("spill"));
         database.set("start_ms", borders.startMs());
         database.set("end_ms", borders.endMs());
         database.set("previous_cut_ms", borders.previousCutMs());
@@ -171,16 +259,9 @@ public final class PeriodRecount implements AutoCloseable {
         return database;
     }
 
-    private static Path save(Database database, String rows, Path file) {
-        database.set("rows", rows);
-        database.set("file", Database.literal(file));
-        database.execute("COPY ${rows} TO ${file} (FORMAT parquet)");
-        return file;
-    }
-
-    private void defineChanges(Database database, List<SegmentFiles> attempts, List<Path> correctionFiles) {
+    private void defineChanges(Database database, List<SegmentFiles> attempts, String correctionRows) {
         database.set("attempts", archive.table(Kind.ATTEMPTS, attempts));
-        database.set("corrections", Database.parquet(correctionFiles));
+        database.set("corrections", correctionRows);
         database.execute(Database.script("changes"));
     }
 

@@ -5,13 +5,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** One click shard's archive. It hands out no file before it has checked its hash, and remembers which it gave. */
@@ -19,7 +19,7 @@ final class ProvenArchive {
     private record Contents(long rows, long positionsHash, long firstStampMs, long lastStampMs) {
         private static final long PRIME = 2_147_483_647;
 
-        /** What {@code positions.sql} must find. */
+        /** What its files together must hold. */
         static Contents claimedBy(SegmentFiles segment) {
             long positionsHash = LongStream.range(segment.firstPosition(), segment.endPosition())
                     .map(position -> position % PRIME)
@@ -39,21 +39,23 @@ final class ProvenArchive {
 
     private final Function<String, Path> locate;
     private final SortedMap<String, String> hashesRead = new TreeMap<>();
-    private final Set<Long> provenWhole = new HashSet<>();
-    private List<SegmentFiles> segments = List.of();
+    private final ShardShare shard;
+    private final SortedMap<Long, Long> provenDigests = new TreeMap<>();
+    private LongFunction<List<SegmentFiles>> manifest = _ -> List.of();
 
-    ProvenArchive(Function<String, Path> locate) {
+    ProvenArchive(ShardShare shard, Function<String, Path> locate) {
+        this.shard = shard;
         this.locate = locate;
     }
 
     /** Takes a later state of the manifest. */
-    void update(List<SegmentFiles> manifest) {
-        segments = manifest;
+    void update(LongFunction<List<SegmentFiles>> later) {
+        manifest = later;
     }
 
     /** The segments that have a file of this kind and may hold stamps of the range, both ends included. */
     List<SegmentFiles> overlapping(Kind kind, long firstMs, long lastMs) {
-        return segments.stream()
+        return manifest.apply(firstMs).stream()
                 .filter(segment -> segment.file(kind) != null && segment.overlaps(firstMs, lastMs))
                 .toList();
     }
@@ -77,20 +79,24 @@ final class ProvenArchive {
 
     /**
      * Proves that the segments with stamps in the range follow each other, and that their files hold each of their
-     * positions once. Older segments were proven so for their own period, and their hashes show them unchanged.
+     * positions once, the rows that the log had, and no id of another shard. Older segments were proven so for their own period, and their hashes show them unchanged.
      */
     void proveWhole(Database database, long firstMs, long lastMs) {
-        List<SegmentFiles> own = segments.stream()
+        List<SegmentFiles> own = manifest.apply(firstMs).stream()
                 .filter(segment -> segment.overlaps(firstMs, lastMs))
                 .toList();
         SegmentFiles.requireConsecutive(own);
         List<SegmentFiles> unproven = own.stream()
-                .filter(segment -> !provenWhole.contains(segment.number()))
+                .filter(segment -> !provenDigests.containsKey(segment.firstPosition()))
                 .toList();
         if (!unproven.isEmpty()) {
-            provePositions(database, unproven);
-            unproven.forEach(segment -> provenWhole.add(segment.number()));
+            prove(database, unproven);
         }
+    }
+
+    /** The digest of each segment that was proven whole, by its first position. */
+    SortedMap<Long, Long> provenDigests() {
+        return provenDigests;
     }
 
     /** The SHA-256 of every file that was handed out, by name. */
@@ -98,19 +104,23 @@ final class ProvenArchive {
         return hashesRead;
     }
 
-    private void provePositions(Database database, List<SegmentFiles> of) {
+    private void prove(Database database, List<SegmentFiles> of) {
+        FileContents.defineFunctions(database);
         Map<Long, Contents> held = new HashMap<>();
         for (Kind kind : Kind.values()) {
             List<SegmentFiles> having =
                     of.stream().filter(segment -> segment.file(kind) != null).toList();
             if (!having.isEmpty()) {
-                database.set("rows", table(kind, having));
-                database.query(
-                        Database.script("positions"),
-                        row -> held.merge(
-                                having.get(row.getInt(1)).number(),
-                                new Contents(row.getLong(2), row.getLong(3), row.getLong(4), row.getLong(5)),
-                                Contents::plus));
+                FileContents.read(database, table(kind, having), shard).forEach((index, found) -> {
+                    SegmentFiles segment = having.get(index);
+                    requireSound(Objects.requireNonNull(segment.file(kind)), found);
+                    provenDigests.merge(segment.firstPosition(), found.digest(), Long::sum);
+                    held.merge(
+                            segment.number(),
+                            new Contents(
+                                    found.rows(), found.positionsHash(), found.firstStampMs(), found.lastStampMs()),
+                            Contents::plus);
+                });
             }
         }
         for (SegmentFiles segment : of) {
@@ -120,6 +130,16 @@ final class ProvenArchive {
                                 + " to " + (segment.endPosition() - 1) + ", stamped " + segment.firstStampMs() + " to "
                                 + segment.lastStampMs());
             }
+        }
+    }
+
+    private static void requireSound(SegmentFiles.File file, FileContents found) {
+        if (file.rowsDigest() != null && file.rowsDigest() != found.digest()) {
+            throw new BrokenArchiveException(file.name(), "doesn't hold the rows that the log had");
+        }
+        if (found.strays() > 0) {
+            throw new BrokenArchiveException(
+                    file.name(), "has " + found.strays() + " rows whose click_id belongs to another shard");
         }
     }
 }

@@ -37,6 +37,14 @@ public final class Scratch implements AutoCloseable {
         return folder.resolve(name);
     }
 
+    long freeBytes() {
+        try {
+            return Files.getFileStore(folder).getUsableSpace();
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't read the free space of " + folder, e);
+        }
+    }
+
     @Override
     public void close() {
         delete(folder);

@@ -4,11 +4,10 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 
 /**
  * A Bloom filter of id hashes, off the heap, with all of a hash's bits in one word. It may take a new hash for a known
- * one, which only costs a closer look, and never a known one for new.
+ * one, which only costs a closer look, and never a known one for new. Safe for any thread.
  */
 final class SeenHashes implements AutoCloseable {
     /** About one new hash in 500 is then taken for a known one. */
@@ -18,32 +17,39 @@ final class SeenHashes implements AutoCloseable {
     private static final int BITS_PER_CHOICE = 6;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
-    private final Arena arena = Arena.ofConfined();
+    private final Arena arena = Arena.ofShared();
     private final MemorySegment words;
     private final long wordCount;
+    private final HashSlice range;
 
-    SeenHashes(long capacity) {
+    /** Written so that the compiler keeps the reads that fetch cache lines. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
+    SeenHashes(HashSlice range, long capacity) {
+        this.range = range;
         wordCount = 1 + capacity * BYTES_PER_HASH / Long.BYTES;
         words = arena.allocate(JAVA_LONG, wordCount);
     }
 
-    /** Adds the hashes, and returns those that may have been added before. */
-    long[] addAll(long[] hashes) {
-        long[] known = new long[hashes.length];
+    /** Adds those of the hashes that are in its range, and tells which of them may have been added before. */
+    synchronized boolean[] addAll(long[] hashes) {
         // This only fetches the words into the cache: in a loop with nothing else to do, the misses overlap.
-        for (int i = 0; i < hashes.length; i++) {
-            known[i] = words.getAtIndex(JAVA_LONG, indexOf(hashes[i]));
-        }
-        int count = 0;
+        long fetched = 0;
         for (long hash : hashes) {
-            long mask = maskOf(hash);
-            long word = words.getAtIndex(JAVA_LONG, indexOf(hash));
-            words.setAtIndex(JAVA_LONG, indexOf(hash), word | mask);
-            if ((word & mask) == mask) {
-                known[count++] = hash;
+            fetched ^= words.getAtIndex(JAVA_LONG, range.holds(hash) ? indexOf(hash) : 0);
+        }
+        touched = fetched;
+        boolean[] known = new boolean[hashes.length];
+        for (int i = 0; i < hashes.length; i++) {
+            if (range.holds(hashes[i])) {
+                long mask = maskOf(hashes[i]);
+                long word = words.getAtIndex(JAVA_LONG, indexOf(hashes[i]));
+                words.setAtIndex(JAVA_LONG, indexOf(hashes[i]), word | mask);
+                known[i] = (word & mask) == mask;
             }
         }
-        return Arrays.copyOf(known, count);
+        return known;
     }
 
     /** The hashes of one range share their high bits, so the word is chosen by a product of all bits. */

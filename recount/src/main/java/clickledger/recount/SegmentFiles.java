@@ -21,8 +21,16 @@ public record SegmentFiles(
         @Nullable File attempts,
         @Nullable File verdicts) {
 
-    /** One Parquet file, with its SHA-256 in lower-case hex. */
-    public record File(String name, String sha256) {}
+    /**
+     * One Parquet file, with its SHA-256 in lower-case hex.
+     *
+     * @param rowsDigest of its rows as they were in the log, if that is known
+     */
+    public record File(String name, String sha256, @Nullable Long rowsDigest) {
+        public File(String name, String sha256) {
+            this(name, sha256, null);
+        }
+    }
 
     /** The two kinds of file. */
     public enum Kind {
@@ -46,15 +54,8 @@ public record SegmentFiles(
         }
     }
 
-    /** Checks that a shard's complete manifest starts at position 0 and leaves none out. */
-    public static void requireWhole(List<SegmentFiles> manifest) {
-        if (!manifest.isEmpty() && manifest.getFirst().firstPosition() != 0) {
-            throw manifest.getFirst().broken("is the first file of the manifest, but not of the log");
-        }
-        requireConsecutive(manifest);
-    }
-
-    static void requireConsecutive(List<SegmentFiles> segments) {
+    /** Checks that the segments leave no position out. */
+    public static void requireConsecutive(List<SegmentFiles> segments) {
         for (int i = 1; i < segments.size(); i++) {
             SegmentFiles previous = segments.get(i - 1);
             SegmentFiles next = segments.get(i);
@@ -74,7 +75,7 @@ public record SegmentFiles(
         return Stream.of(attempts, verdicts).filter(Objects::nonNull).toList();
     }
 
-    BrokenArchiveException broken(String problem) {
+    public BrokenArchiveException broken(String problem) {
         return new BrokenArchiveException(files().getFirst().name(), problem);
     }
 

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Finds the duplicates, voids and reinstatements that one slice of stamps bills to the period, and leaves them in the
- * table {@code corrections}. It reads older files only where a row that it has already found points to them.
+ * Finds the duplicates, voids and reinstatements that one slice of stamps bills to the period, for one range of ids,
+ * and leaves them in the table {@code corrections}. It reads older files only where a row that it has already found points to them.
  */
 final class SliceRecount {
     /** Each range scans all gathered rows, unless they are sorted so that it can skip those of the others. */
@@ -19,13 +19,22 @@ final class SliceRecount {
     private final Database database;
     private final ProvenArchive archive;
     private final Limits limits;
+    private final HashSlice ids;
     private final long endMs;
     private final long fromMs;
     private final long lastMs;
     private final Set<Long> attemptsLoaded = new HashSet<>();
     private final Set<Long> verdictsLoaded = new HashSet<>();
 
-    SliceRecount(Database database, ProvenArchive archive, Limits limits, long endMs, long fromMs, long toMs) {
+    SliceRecount(
+            Database database,
+            ProvenArchive archive,
+            Limits limits,
+            HashSlice ids,
+            long endMs,
+            long fromMs,
+            long toMs) {
+        this.ids = ids;
         this.database = database;
         this.archive = archive;
         this.limits = limits;
@@ -34,23 +43,33 @@ final class SliceRecount {
         this.lastMs = toMs - 1;
     }
 
-    /** The counts leave out the invalid attempts, which need no history. */
-    Counts run() {
-        List<SegmentFiles> recentVerdicts = archive.overlapping(Kind.VERDICTS, fromMs - DAY_MS, lastMs);
-        database.set("verdicts", archive.table(Kind.VERDICTS, recentVerdicts));
+    /** The first step. Returns how many ids may differ from one plain click. */
+    long findSuspects() {
+        String verdicts = archive.table(Kind.VERDICTS, recentVerdicts());
+        database.set("verdicts", "(FROM " + verdicts + " WHERE " + ids.test("hash_of(click_id)") + ")");
         database.execute(Database.script("histories"));
-        List<SegmentFiles> own = archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs);
-        new Suspects(database, archive, limits, endMs).find(fromMs, lastMs);
+        new Suspects(database, archive, limits, endMs).find(ids, fromMs, lastMs);
         database.execute(Database.script("judged"));
-        load(Kind.VERDICTS, recentVerdicts);
-        load(Kind.ATTEMPTS, own);
+        return database.number("SELECT count(*) FROM suspects");
+    }
+
+    /** The second step. The counts leave out the invalid attempts, which need no history. */
+    Counts judgeSuspects() {
+        load(Kind.VERDICTS, recentVerdicts());
+        load(Kind.ATTEMPTS, archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs));
         loadUntilSettled();
         judge();
+        // What follows needs the room.
+        database.execute("DROP TABLE attempt_history; DROP TABLE verdict_history; DROP TABLE suspects");
         return new Counts(
                 0,
                 database.number("SELECT count(*) FROM corrections WHERE voided = 0"),
                 database.number("SELECT count(*) FROM findings WHERE verdict_id IS NULL"),
                 database.number("SELECT count(verdict_id) FROM findings"));
+    }
+
+    private List<SegmentFiles> recentVerdicts() {
+        return archive.overlapping(Kind.VERDICTS, fromMs - DAY_MS, lastMs);
     }
 
     private void loadUntilSettled() {
@@ -96,7 +115,7 @@ final class SliceRecount {
                     CREATE OR REPLACE TABLE verdict_history AS FROM verdict_history ORDER BY id_hash;
                     """);
         }
-        for (HashSlice range : HashSlice.split(ranges)) {
+        for (HashSlice range : ids.split(ranges)) {
             range.select(database);
             database.execute(Database.script("judge-attempts"));
             if (!verdictsLoaded.isEmpty()) {

@@ -3,13 +3,17 @@ package clickledger.recount;
 import static clickledger.recount.Model.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,9 +64,10 @@ class PeriodRecountTest {
         List<Row> log = IntStream.range(0, 420)
                 .mapToObj(i -> click("c" + i % 400, START_MS))
                 .toList();
-        Limits tiny = new Limits(1, 256 << 20, 0, 300);
-        try (PeriodRecount recount = new PeriodRecount(BORDERS, folder::resolve, tiny, folder)) {
-            recount.advance(TestArchive.write(log, folder, () -> 100), Long.MAX_VALUE);
+        List<SegmentFiles> manifest = TestArchive.write(log, folder, () -> 100);
+        Limits tiny = new Limits(1, 256 << 20, 1 << 20, 300);
+        try (PeriodRecount recount = start(folder::resolve, tiny)) {
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
             assertThat(recount.counts().duplicates()).isEqualTo(20);
         }
     }
@@ -71,20 +76,75 @@ class PeriodRecountTest {
     @Test
     void staysWithinItsMemoryWhenOneIdIsRetriedWithoutEnd() {
         int rows = Integer.getInteger("recount.retries", 1_000_000);
-        Path file = folder.resolve("attempts-0.parquet");
-        try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
-            database.set("file", Database.literal(file));
-            database.set("now", START_MS);
-            database.execute("""
-                    COPY (SELECT range AS position, ${now} AS stamp_ms, repeat('x', 36) AS click_id, 1::BIGINT AS ad_id,
-                        1::BIGINT AS advertiser_id, ${now} AS event_time_ms, 5::BIGINT AS cost_micros FROM range(%d))
-                    TO ${file}""".formatted(rows));
-        }
-        SegmentFiles.File attempts = new SegmentFiles.File("attempts-0.parquet", Hashing.of(file));
-        try (PeriodRecount recount =
-                new PeriodRecount(BORDERS, folder::resolve, new Limits(2, 128 << 20, 1L << 32), folder)) {
-            recount.advance(List.of(new SegmentFiles(0, 0, rows, START_MS, START_MS, attempts, null)), Long.MAX_VALUE);
+        List<SegmentFiles> manifest = List.of(generate(0, rows, "repeat('x', 36)", "5"));
+        try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 1L << 32))) {
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
             assertThat(recount.counts().duplicates()).isEqualTo(rows - 1);
+        }
+    }
+
+    @Test
+    void needsNoDiskHoweverManyIdsRepeat() {
+        int ids = Integer.getInteger("recount.repeats", 300_000);
+        String id = "md5((range % " + ids + ")::VARCHAR)";
+        List<SegmentFiles> manifest = List.of(generate(0, ids, id, "5"), generate(1, ids, id, "6"));
+        long memoryBytes = (long) Integer.getInteger("recount.mib", 128) << 20;
+        try (PeriodRecount recount = start(folder::resolve, new Limits(2, memoryBytes, 0))) {
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
+            assertThat(recount.counts()).isEqualTo(new Counts(0, ids, ids, 0));
+            assertThat(recount.partitions().values())
+                    .singleElement()
+                    .matches(totals -> totals.costMicros().longValueExact() == 5L * ids);
+            assertThat(recount.moveFindings(folder.resolve("findings"))).isFalse();
+        }
+    }
+
+    /** Each statement in turn meets a file that can't be read, late in its scan, and for that statement only. */
+    @Test
+    void neverTakesAFailedReadForTheEndOfTheRows() throws IOException {
+        int rows = 20_000;
+        List<SegmentFiles> manifest = IntStream.range(0, 4)
+                .mapToObj(number -> generate(number, rows, "'c' || range % " + 3 * rows, "5"))
+                .toList();
+        byte[] bytes = Files.readAllBytes(folder.resolve("attempts-3.parquet"));
+        Arrays.fill(bytes, 4, bytes.length * 3 / 4, (byte) 0xff);
+        Path unreadable = Files.write(folder.resolve("unreadable.parquet"), bytes);
+        AtomicInteger reads = new AtomicInteger();
+        AtomicInteger failing = new AtomicInteger();
+        Function<String, Path> locate =
+                name -> name.equals("attempts-3.parquet") && reads.incrementAndGet() == failing.get()
+                        ? unreadable
+                        : folder.resolve(name);
+        try (PeriodRecount recount = start(locate, TestArchive.LIMITS)) {
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
+            assertThat(recount.counts().duplicates()).isEqualTo(rows);
+        }
+        for (int read = reads.get(); read > 0; read--) {
+            reads.set(0);
+            failing.set(read);
+            try (PeriodRecount recount = start(locate, TestArchive.LIMITS)) {
+                assertThatThrownBy(() -> recount.advance(_ -> manifest, Long.MAX_VALUE), "read %d", read);
+                assertThatThrownBy(() -> recount.advance(_ -> manifest, Long.MAX_VALUE))
+                        .hasMessageContaining("an earlier step of this recount failed");
+            }
+        }
+    }
+
+    @Test
+    void noticesAnIdOfAnotherShard() {
+        // The CRC-32C of "123456789" is 0xE3069283, so its partition is 131: in the second of four shards.
+        List<SegmentFiles> manifest = TestArchive.write(List.of(click("123456789", START_MS)), folder, () -> 1);
+        for (int shard = 0; shard < 4; shard++) {
+            try (PeriodRecount recount =
+                    new PeriodRecount(BORDERS, new ShardShare(shard, 4), folder::resolve, TestArchive.LIMITS, folder)) {
+                Throwable failure = catchThrowable(() -> recount.advance(_ -> manifest, Long.MAX_VALUE));
+                if (shard == 1) {
+                    assertThat(failure).isNull();
+                } else {
+                    assertThat(failure)
+                            .hasMessage("attempts-0.parquet has 1 rows whose click_id belongs to another shard");
+                }
+            }
         }
     }
 
@@ -134,12 +194,31 @@ class PeriodRecountTest {
     }
 
     private PeriodRecount recount(List<SegmentFiles> manifest) {
-        PeriodRecount recount = new PeriodRecount(BORDERS, folder::resolve, TestArchive.LIMITS, folder);
-        recount.advance(manifest, Long.MAX_VALUE);
+        PeriodRecount recount = start(folder::resolve, TestArchive.LIMITS);
+        recount.advance(_ -> manifest, Long.MAX_VALUE);
         return recount;
     }
 
     private static Row click(String clickId, long stampMs) {
         return new Row.Attempt(stampMs, clickId, 1, 1, stampMs, 5);
+    }
+
+    private PeriodRecount start(Function<String, Path> locate, Limits limits) {
+        return new PeriodRecount(BORDERS, TestArchive.ONLY_SHARD, locate, limits, folder);
+    }
+
+    /** One of several segments of equal size. The id and the cost are SQL, in which {@code range} is the position. */
+    private SegmentFiles generate(int number, long rows, String id, String cost) {
+        Path file = folder.resolve("attempts-" + number + ".parquet");
+        try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
+            database.set("file", Database.literal(file));
+            database.set("now", START_MS);
+            database.execute("""
+                    COPY (SELECT range AS position, ${now} AS stamp_ms, %s AS click_id, 1::BIGINT AS ad_id,
+                        1::BIGINT AS advertiser_id, ${now} AS event_time_ms, %s::BIGINT AS cost_micros FROM range(%d, %d))
+                    TO ${file}""".formatted(id, cost, number * rows, (number + 1) * rows));
+        }
+        SegmentFiles.File attempts = new SegmentFiles.File(file.getFileName().toString(), Hashing.of(file));
+        return new SegmentFiles(number, number * rows, (number + 1) * rows, START_MS, START_MS, attempts, null);
     }
 }

@@ -75,12 +75,15 @@ class RecountPropertyTest {
         List<SegmentFiles> manifest = TestArchive.write(log, folder, () -> 1 + random.nextInt(many ? 1500 : 1));
         Model model = new Model(log, NEW_YORK, borders.graceMs());
 
-        Limits limits = new Limits(1, 256 << 20, 256 << 20, many ? 1_500_000 - seed % 3 * 500_000 : 50_000);
-        try (PeriodRecount recount = new PeriodRecount(borders, folder::resolve, limits, folder)) {
+        // With no disk it takes several passes, and finds the corrections again for each query.
+        long spillBytes = seed % 3 == 0 ? 0 : 256 << 20;
+        Limits limits = new Limits(1, 256 << 20, spillBytes, many ? 1_500_000 - seed % 3 * 500_000 : 50_000);
+        try (PeriodRecount recount =
+                new PeriodRecount(borders, TestArchive.ONLY_SHARD, folder::resolve, limits, folder)) {
             if (random.nextBoolean()) {
-                recount.advance(manifest, anchor(borders));
+                recount.advance(_ -> manifest, anchor(borders));
             }
-            recount.advance(manifest, Long.MAX_VALUE);
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
             assertThat(recount.counts()).isEqualTo(model.counts(period));
             assertBills(recount, model.windows(period), borders);
             assertThat(totalByTheManual(recount.filesRead().keySet(), borders))
@@ -117,10 +120,10 @@ class RecountPropertyTest {
 
     private static void assertBills(PeriodRecount recount, Map<Window, Sums> expected, PeriodBorders borders) {
         Map<Ad, Totals> ads = new HashMap<>();
-        recount.ads(IntStream.range(0, 512).boxed().toList(), ads::put);
+        recount.ads(IntStream.range(0, 512).boxed().toList(), (ad, part) -> ads.merge(ad, part, Totals::plus));
         Map<Window, Totals> windows = new HashMap<>();
         if (!ads.isEmpty()) {
-            recount.windows(ads.keySet(), windows::put);
+            recount.windows(ads.keySet(), (window, part) -> windows.merge(window, part, Totals::plus));
         }
         windows.values().removeIf(Totals.ZERO::equals);
         Map<Window, Sums> actual = new HashMap<>();

@@ -10,6 +10,7 @@ import java.util.function.IntSupplier;
 /** Writes a log as Parquet files with the archive's columns. */
 final class TestArchive {
     static final Limits LIMITS = new Limits(1, 256 << 20, 256 << 20);
+    static final ShardShare ONLY_SHARD = new ShardShare(0, 1);
 
     private TestArchive() {}
 

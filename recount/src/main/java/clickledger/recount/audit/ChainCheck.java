@@ -40,7 +40,7 @@ final class ChainCheck {
                 "SELECT publish, watermark_ms, recorded_at_ms, entries, hash FROM ${publishes} ORDER BY publish",
                 row -> publishes.add(
                         new Publish(row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4), row.getString(5))));
-        database.query("""
+        database.stream("""
                 SELECT publish, advertiser_id, ad_id, window_start_ms, list_position(${reasons}, reason) AS code,
                     clicks_delta, voided_delta, cost_delta_micros::HUGEINT
                 FROM ${entries}

@@ -26,7 +26,7 @@ final class InvoiceCheck {
     void run(Database database) {
         database.set("invoices", export.table(shard, Table.INVOICES));
         database.set("lines", export.table(shard, Table.LINES));
-        database.query("""
+        database.stream("""
                 SELECT advertiser_id, number, i.clicks, i.cost_micros, earlier_cost_micros, amount_due, rounding_micros,
                     coalesce(i.clicks = l.clicks AND i.voided = l.voided AND i.cost_micros = l.cost_micros, false) AS sums
                 FROM ${invoices} i FULL JOIN (

@@ -9,6 +9,7 @@ import clickledger.recount.Limits;
 import clickledger.recount.PeriodRecount;
 import clickledger.recount.Scratch;
 import clickledger.recount.SegmentFiles;
+import clickledger.recount.ShardShare;
 import clickledger.recount.Totals;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -42,13 +43,18 @@ final class RecountCheck {
     }
 
     void recount(int shard, List<SegmentFiles> segments) {
-        try (PeriodRecount recount = new PeriodRecount(seal.borders(), export::path, limits, scratch.resolve("work"))) {
-            recount.advance(segments, seal.cutMs());
+        try (PeriodRecount recount = new PeriodRecount(
+                seal.borders(),
+                new ShardShare(shard, seal.clickShards().size()),
+                export::path,
+                limits,
+                scratch.resolve("work"))) {
+            recount.advance(_ -> segments, seal.cutMs());
             total = recount.partitions().values().stream().reduce(total, Totals::plus);
             prior = prior.plus(recount.priorPeriods());
             counts = counts.plus(recount.counts());
             recount.withChanges(database -> {
-                Path file = scratch.resolve("lines-" + shard);
+                Path file = scratch.resolve("lines-" + recountedLines.size());
                 database.set("file", Database.literal(file));
                 defineLines(database, "lines", "SELECT *, event_time_ms AS time_ms FROM changes");
                 // Parquet has no 128-bit integers, and would store them as floating point.

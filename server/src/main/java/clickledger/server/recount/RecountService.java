@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.net.Transport;
-import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
@@ -20,7 +20,6 @@ import clickledger.core.sealing.Recounting.RecountAds;
 import clickledger.core.sealing.Recounting.RecountWindows;
 import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.sealing.Recounting.Windows;
-import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
 import java.nio.file.Path;
@@ -49,7 +48,7 @@ public final class RecountService implements AutoCloseable {
     private static final int MAX_QUEUED_TASKS = 1024;
     private static final int MAX_DEFAULT_THREADS = 8;
 
-    private final BillingCalendar calendar;
+    private final ClusterSpec spec;
     private final LocalArchives archives;
     private final Limits limits;
     private final Path scratch;
@@ -64,25 +63,27 @@ public final class RecountService implements AutoCloseable {
     private final Map<ShardId, ShardRecount> recounts = new HashMap<>();
 
     /** Empties the scratch folder, which must be its own. */
-    public RecountService(BillingCalendar calendar, LocalArchives archives, Limits limits, Path scratch) {
-        this.calendar = calendar;
+    public RecountService(ClusterSpec spec, LocalArchives archives, Limits limits, Path scratch) {
+        this.spec = spec;
         this.archives = archives;
         this.limits = limits;
         this.scratch = scratch;
-        this.findings = new FindingLists(scratch.resolve("findings"));
+        this.findings = new FindingLists(scratch.resolve("findings"), limits, this::newRecount);
         Scratch.delete(scratch);
     }
 
     /** Starts answering the control shard's requests, with the node's settings. */
     public static RecountService start(NodeConfig config, Transport transport, LocalArchives archives) {
         Limits limits = new Limits(
-                config.settings()
-                        .find(Setting.RECOUNT_THREADS)
-                        .orElse(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREADS)),
-                config.settings().get(Setting.RECOUNT_MEMORY),
-                config.settings().get(Setting.RECOUNT_SPILL));
+                        config.settings()
+                                .find(Setting.RECOUNT_THREADS)
+                                .orElse(Math.clamp(
+                                        Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREADS)),
+                        config.settings().get(Setting.RECOUNT_MEMORY),
+                        config.settings().get(Setting.RECOUNT_SPILL))
+                .withReserve(config.settings().get(Setting.DISK_RESERVE));
         RecountService service = new RecountService(
-                config.spec().calendar(), archives, limits, config.dataDir().resolve("recount"));
+                config.spec(), archives, limits, config.dataDir().resolve("recount"));
         transport.serve(Prepare.class, (_, request) -> service.prepare(request));
         transport.serve(Recount.class, (_, request) -> service.recount(request));
         transport.serve(RecountAds.class, (_, request) -> service.ads(request));
@@ -93,10 +94,9 @@ public final class RecountService implements AutoCloseable {
     }
 
     public CompletableFuture<Done> prepare(Prepare request) {
-        return manifest(request.shard(), request.period()).thenApply(manifest -> {
-            run(request.shard(), request.period(), recount -> recount.advance(manifest));
-            return Done.DONE;
-        });
+        // A failure is logged, and the recount at the cut starts afresh.
+        var _ = run(request.shard(), request.period(), ShardRecount::advance);
+        return CompletableFuture.completedFuture(Done.DONE);
     }
 
     public CompletableFuture<Progress> recount(Recount request) {
@@ -115,40 +115,34 @@ public final class RecountService implements AutoCloseable {
     }
 
     public CompletableFuture<FindingLists.Page> findings(FindingLists.Read request) {
-        if (findings.holds(request.shard(), request.period())) {
-            return findings.read(request);
-        }
-        return recount(new Recount(request.shard(), request.period())).thenCompose(progress -> {
-            if (progress.result() == null) {
-                throw new Refusal(
-                        Refusal.Code.UNAVAILABLE, "the period is being recounted for this list; ask again soon");
-            }
-            return findings.read(request);
-        });
+        return findings.holds(request.shard(), request.period())
+                ? findings.read(request)
+                : requireWhole(request.shard(), request.period()).thenCompose(_ -> findings.makeAndRead(request));
     }
 
     /** A statement that is running ends by itself, and its files are deleted at the next start. */
     @Override
     public void close() {
         worker.shutdownNow();
+        findings.close();
     }
 
     private synchronized CompletableFuture<Job> job(Recount request) {
         Job job = jobs.get(request);
         return job != null
                 ? CompletableFuture.completedFuture(job)
-                : wholeManifest(request.shard(), request.period()).thenApply(manifest -> startJob(request, manifest));
+                : requireWhole(request.shard(), request.period()).thenApply(_ -> startJob(request));
     }
 
-    private synchronized Job startJob(Recount request, ArchiveManifest manifest) {
+    private synchronized Job startJob(Recount request) {
         Job job = new Job(run(request.shard(), request.period(), recount -> {
-            findings.keep(request.shard(), recount.advance(manifest));
+            findings.keep(request.shard(), recount.finish());
             return recount.result();
         }));
         jobs.put(request, job);
         job.result()
                 .whenComplete((_, failure) -> CompletableFuture.delayedExecutor(
-                                failure == null ? KEEP_RESULT_MS : KEEP_FAILURE_MS, MILLISECONDS)
+                                failure == null ? KEEP_RESULT_MS : KEEP_FAILURE_MS, MILLISECONDS, Runnable::run)
                         .execute(() -> forget(request, job)));
         return job;
     }
@@ -158,29 +152,27 @@ public final class RecountService implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> whenWhole(ShardId shard, int period, Function<ShardRecount, T> query) {
-        return wholeManifest(shard, period)
-                .thenCompose(manifest -> run(shard, period, recount -> query.apply(recount.advance(manifest))));
+        return requireWhole(shard, period)
+                .thenCompose(_ -> run(shard, period, recount -> query.apply(recount.finish())));
     }
 
-    private CompletableFuture<ArchiveManifest> wholeManifest(ShardId shard, int period) {
-        return manifest(shard, period).thenApply(manifest -> {
-            if (manifest.archivedThroughMs() < calendar.cutMs(period)) {
-                throw new Refusal(
-                        Refusal.Code.UNAVAILABLE,
-                        "it is archived only up to " + Instant.ofEpochMilli(manifest.archivedThroughMs()));
-            }
-            if (!manifest.missing().isEmpty()) {
-                throw new Refusal(
-                        Refusal.Code.UNAVAILABLE,
-                        "this replica still lacks " + manifest.missing().size() + " segments of the archive");
-            }
-            return manifest;
-        });
-    }
-
-    private CompletableFuture<ArchiveManifest> manifest(ShardId shard, int period) {
-        return new ReadManifest(Long.MIN_VALUE, calendar.cutMs(period))
-                .allPages(page -> archives.manifest(shard, page));
+    /** Refuses at once, where a recount would first wait for its turn. */
+    private CompletableFuture<Void> requireWhole(ShardId shard, int period) {
+        return new ReadManifest(
+                        spec.calendar().startMs(period - 1), spec.calendar().cutMs(period))
+                .allPages(page -> archives.manifest(shard, page))
+                .thenAccept(manifest -> {
+                    if (manifest.archivedThroughMs() < spec.calendar().cutMs(period)) {
+                        throw new Refusal(
+                                Refusal.Code.UNAVAILABLE,
+                                "it is archived only up to " + Instant.ofEpochMilli(manifest.archivedThroughMs()));
+                    }
+                    if (!manifest.missing().isEmpty()) {
+                        throw new Refusal(
+                                Refusal.Code.UNAVAILABLE,
+                                "this replica still lacks " + manifest.missing().size() + " segments of the archive");
+                    }
+                });
     }
 
     private <T> CompletableFuture<T> run(ShardId shard, int period, Function<ShardRecount, T> work) {
@@ -188,11 +180,8 @@ public final class RecountService implements AutoCloseable {
                 () -> {
                     try {
                         return work.apply(recountOf(shard, period));
-                    } catch (RuntimeException | LinkageError failure) {
+                    } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
                         LOG.warn("The recount of {} for {} failed", shard, BillingCalendar.name(period), failure);
-                        if (failure instanceof BrokenArchiveException broken) {
-                            archives.reportDamage(shard, broken.file());
-                        }
                         discard(shard);
                         throw new Refusal(Refusal.Code.UNAVAILABLE, String.valueOf(failure.getMessage()));
                     }
@@ -204,10 +193,14 @@ public final class RecountService implements AutoCloseable {
         ShardRecount recount = recounts.get(shard);
         if (recount == null || recount.period() != period) {
             discard(shard);
-            recount = new ShardRecount(calendar, period, name -> archives.file(shard, name), limits, scratch);
+            recount = newRecount(shard, period, limits);
             recounts.put(shard, recount);
         }
         return recount;
+    }
+
+    private ShardRecount newRecount(ShardId shard, int period, Limits within) {
+        return new ShardRecount(spec, shard, period, archives, within, scratch);
     }
 
     private void discard(ShardId shard) {

@@ -1,30 +1,31 @@
 package clickledger.server.recount;
 
-import clickledger.core.clicks.archive.ArchiveFile;
-import clickledger.core.clicks.archive.ArchiveManifest;
-import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing.Ad;
 import clickledger.core.ledger.Sealing.AdSum;
 import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting.Ads;
 import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.sealing.Recounting.Windows;
 import clickledger.core.sealing.Seal;
+import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Counts;
 import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
 import clickledger.recount.PeriodBorders;
 import clickledger.recount.PeriodRecount;
 import clickledger.recount.SegmentFiles;
+import clickledger.recount.ShardShare;
 import clickledger.recount.Totals;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** One shard's recount of one period, in the cluster's terms. The recount module knows none of them. */
 final class ShardRecount implements AutoCloseable {
@@ -32,13 +33,20 @@ final class ShardRecount implements AutoCloseable {
 
     private final int period;
     private final PeriodRecount recount;
-    private List<SegmentFiles> segments = List.of();
+    private final ManifestWindow window;
+    private final long cutMs;
+    private final Consumer<String> reportDamage;
 
-    ShardRecount(BillingCalendar calendar, int period, Function<String, Path> locate, Limits limits, Path scratch) {
+    ShardRecount(ClusterSpec spec, ShardId id, int period, LocalArchives archives, Limits limits, Path scratch) {
         this.period = period;
+        BillingCalendar calendar = spec.calendar();
+        ShardShare shard = new ShardShare(id.index(), spec.clickShards());
         PeriodBorders borders =
                 new PeriodBorders(calendar.startMs(period), calendar.startMs(period + 1), calendar.graceMs());
-        this.recount = new PeriodRecount(borders, locate, limits, scratch);
+        this.cutMs = borders.cutMs();
+        this.reportDamage = name -> archives.reportDamage(id, name);
+        this.window = new ManifestWindow(archives, id, spec, period);
+        this.recount = new PeriodRecount(borders, shard, name -> archives.file(id, name), limits, scratch);
     }
 
     int period() {
@@ -46,16 +54,20 @@ final class ShardRecount implements AutoCloseable {
     }
 
     /** Counts as far as this replica holds the archive without a gap. */
-    ShardRecount advance(ArchiveManifest manifest) {
-        long throughMs = manifest.segments().stream()
-                .filter(segment -> manifest.missing().contains(segment.number()))
-                .mapToLong(ArchivedSegment::firstStampMs)
-                .min()
-                .orElse(manifest.archivedThroughMs());
-        if (throughMs > recount.throughMs()) {
-            segments = manifest.segments().stream().map(ShardRecount::segment).toList();
-            SegmentFiles.requireWhole(segments);
-            recount.advance(segments, throughMs);
+    ShardRecount advance() {
+        try {
+            recount.advance(window::since, window.refresh());
+        } catch (BrokenArchiveException broken) {
+            reportDamage.accept(broken.file());
+            throw broken;
+        }
+        return this;
+    }
+
+    /** Counts up to the cut, or fails. */
+    ShardRecount finish() {
+        if (advance().recount.throughMs() < cutMs) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this replica lacks segments from before the cut");
         }
         return this;
     }
@@ -65,6 +77,7 @@ final class ShardRecount implements AutoCloseable {
         recount.partitions()
                 .forEach((partition, sum) -> partitions.add(new PartitionSum(partition, amounts(sum), sum.digest())));
         Counts counts = recount.counts();
+        List<SegmentFiles> segments = window.segments();
         return new Result(
                 partitions,
                 amounts(recount.priorPeriods()),
@@ -98,8 +111,8 @@ final class ShardRecount implements AutoCloseable {
         return new Windows(sums);
     }
 
-    void saveFindings(Path file) {
-        recount.saveFindings(file);
+    boolean moveFindings(Path folder) {
+        return recount.moveFindings(folder);
     }
 
     @Override
@@ -111,7 +124,7 @@ final class ShardRecount implements AutoCloseable {
     private List<Seal.Segments> segmentsRead(SegmentFiles.Kind kind) {
         List<Seal.Segments> ranges = new ArrayList<>();
         boolean open = false;
-        for (SegmentFiles segment : segments) {
+        for (SegmentFiles segment : window.segments()) {
             SegmentFiles.File file = segment.file(kind);
             if (file != null) {
                 boolean read = recount.filesRead().containsKey(file.name());
@@ -123,21 +136,6 @@ final class ShardRecount implements AutoCloseable {
             }
         }
         return ranges;
-    }
-
-    private static SegmentFiles segment(ArchivedSegment listed) {
-        return new SegmentFiles(
-                listed.number(),
-                listed.firstPosition(),
-                listed.endPosition(),
-                listed.firstStampMs(),
-                listed.lastStampMs(),
-                file(listed.attempts()),
-                file(listed.verdicts()));
-    }
-
-    private static SegmentFiles.@Nullable File file(@Nullable ArchiveFile listed) {
-        return listed == null ? null : new SegmentFiles.File(listed.ref().name(), listed.sha256());
     }
 
     private static Amounts amounts(Totals totals) {

@@ -4,11 +4,12 @@ import static clickledger.core.model.BillingCalendar.DAY_MS;
 
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting.Result;
@@ -17,10 +18,10 @@ import clickledger.recount.Scratch;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
 import java.nio.file.Path;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
 /**
@@ -40,8 +41,8 @@ final class RecountBenchmark {
         int days = Integer.parseInt(args[2]);
         Limits limits = new Limits(Integer.parseInt(args[3]), Long.parseLong(args[4]) << 20, 32L << 30);
         long firstMs = (PERIOD + 1L - days) * DAY_MS;
-        BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, GRACE_MS, firstMs);
-        long cutMs = calendar.cutMs(PERIOD);
+        ClusterSpec spec = RecountServiceTest.spec(firstMs, GRACE_MS);
+        long cutMs = spec.calendar().cutMs(PERIOD);
         try (Scratch scratch = new Scratch(Path.of(args[0]));
                 DiskFileStore store = new DiskFileStore(scratch.resolve("archive"))) {
             List<ArchivedSegment> segments = LongStream.range(0, (cutMs - firstMs) * SEGMENTS_A_DAY / DAY_MS)
@@ -50,10 +51,12 @@ final class RecountBenchmark {
                     .map(rows -> new ParquetArchive().write(store, ShardId.click(0), rows, null))
                     .toList();
             for (long[] steps : List.of(new long[] {cutMs}, new long[] {cutMs - HEAD_START_MS, cutMs})) {
-                try (ShardRecount recount = new ShardRecount(
-                        calendar, PERIOD, store.directory()::resolve, limits, scratch.resolve("work"))) {
+                Archives archives = new Archives(store.directory(), segments);
+                try (ShardRecount recount =
+                        new ShardRecount(spec, ShardId.click(0), PERIOD, archives, limits, scratch.resolve("work"))) {
                     for (long throughMs : steps) {
-                        measure(recount, new ArchiveManifest(segments, List.of(), throughMs, false), cutMs, rowsADay);
+                        archives.throughMs = throughMs;
+                        measure(recount, cutMs - throughMs, rowsADay);
                     }
                     Result result = recount.result();
                     System.out.printf(
@@ -64,19 +67,41 @@ final class RecountBenchmark {
         }
     }
 
-    private static void measure(ShardRecount recount, ArchiveManifest manifest, long cutMs, long rowsADay) {
+    private static void measure(ShardRecount recount, long beforeCutMs, long rowsADay) {
         long startCpuNs = cpuNs();
         long startNs = System.nanoTime();
-        recount.advance(manifest);
+        recount.advance();
         System.out.printf(
                 "up to %d min before the cut: %.1f s, %d ns of CPU for each row of the day%n",
-                (cutMs - manifest.archivedThroughMs()) / 60_000,
-                (System.nanoTime() - startNs) / 1e9,
-                (cpuNs() - startCpuNs) / rowsADay);
+                beforeCutMs / 60_000, (System.nanoTime() - startNs) / 1e9, (cpuNs() - startCpuNs) / rowsADay);
     }
 
     private static long cpuNs() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    }
+
+    private static final class Archives implements LocalArchives {
+        private final Path folder;
+        private final List<ArchivedSegment> segments;
+        private long throughMs;
+
+        Archives(Path folder, List<ArchivedSegment> segments) {
+            this.folder = folder;
+            this.segments = segments;
+        }
+
+        @Override
+        public CompletableFuture<ArchiveManifest> manifest(ShardId shard, ReadManifest page) {
+            return CompletableFuture.completedFuture(new ArchiveManifest(segments, List.of(), throughMs, false));
+        }
+
+        @Override
+        public Path file(ShardId shard, String name) {
+            return folder.resolve(name);
+        }
+
+        @Override
+        public void reportDamage(ShardId shard, String name) {}
     }
 
     /** Zipf ads and a viral one, 5% up to 6 h late, 3% retries of which a tenth after hours, and 1% voids. */

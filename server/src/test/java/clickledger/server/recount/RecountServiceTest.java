@@ -3,6 +3,7 @@ package clickledger.server.recount;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
@@ -17,7 +18,9 @@ import clickledger.core.ledger.WindowDigest;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Partitions;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting;
 import clickledger.core.sealing.Seal;
@@ -28,11 +31,16 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,10 +53,12 @@ class RecountServiceTest {
     private static final long CUT_MS = START_MS + DAY_MS;
     private static final long MAX_COST = 1_000_000_000_000L;
 
-    private final List<ArchivedSegment> segments = new ArrayList<>();
+    private final List<ArchivedSegment> segments = new CopyOnWriteArrayList<>();
     private final List<Long> missing = new ArrayList<>();
     private final List<String> damaged = new CopyOnWriteArrayList<>();
-    private long archivedThroughMs = CUT_MS;
+    private final Set<Long> described = ConcurrentHashMap.newKeySet();
+    private volatile Consumer<String> onOpen = _ -> {};
+    private volatile long archivedThroughMs = CUT_MS;
     private DiskFileStore store;
     private RecountService service;
 
@@ -56,7 +66,7 @@ class RecountServiceTest {
     void start(@TempDir Path folder) {
         store = new DiskFileStore(folder.resolve("archive"));
         service = new RecountService(
-                BillingCalendar.of(ZoneOffset.UTC, 0, START_MS),
+                spec(START_MS - 2000 * DAY_MS, 0),
                 new Archives(),
                 new Limits(1, 1 << 28, 1 << 28),
                 folder.resolve("scratch"));
@@ -129,6 +139,65 @@ class RecountServiceTest {
         assertThatThrownBy(this::result).hasMessageContaining("is the first file of the manifest, but not of the log");
     }
 
+    @Test
+    void readsOnlyTheEndOfALongManifest() {
+        for (int day = -100; day <= 0; day++) {
+            archive("c" + day, 1, START_MS + day * DAY_MS);
+        }
+        assertThat(result().archive().cutPosition()).isEqualTo(101);
+        assertThat(described).hasSizeLessThan(10);
+    }
+
+    @Test
+    void findsTheCutOfAShardThatHasLongBeenIdle() {
+        archive("a", 1, START_MS - 901 * DAY_MS);
+        archive("b", 1, START_MS - 900 * DAY_MS);
+        assertThat(result().archive().cutPosition()).isEqualTo(2);
+    }
+
+    @Test
+    void listingAnOldPeriodNeitherHoldsUpTheSealNorUndoesItsWork() {
+        archive("old", 1, START_MS - 9 * DAY_MS);
+        archive("old", 2, START_MS - 9 * DAY_MS);
+        archive("a", 1, START_MS);
+        Recounting.Result before = result();
+        String oldFile = segments.getFirst().attempts().ref().name();
+        String newFile = segments.getLast().attempts().ref().name();
+        CompletableFuture<Done> listingMayGoOn = new CompletableFuture<>();
+        CompletableFuture<Done> listingWaits = new CompletableFuture<>();
+        AtomicInteger newFileReads = new AtomicInteger();
+        onOpen = name -> {
+            if (name.equals(oldFile)) {
+                listingWaits.complete(Done.DONE);
+                listingMayGoOn.join();
+            }
+            newFileReads.addAndGet(name.equals(newFile) ? 1 : 0);
+        };
+        FindingLists.Read old = new FindingLists.Read(SHARD, PERIOD - 9, true, 0, 10);
+        CompletableFuture<?> first = service.findings(old);
+        listingWaits.join();
+
+        Recounting.RecountWindows windows = new Recounting.RecountWindows(SHARD, PERIOD, List.of(new Ad(1, 1)));
+        assertThat(service.windows(windows))
+                .succeedsWithin(Duration.ofMinutes(1))
+                .matches(found -> found.windows()
+                        .getFirst()
+                        .total()
+                        .equals(before.partitions().getFirst().total()));
+        assertThat(newFileReads).as("one scan, and no new recount").hasValue(1);
+
+        listingMayGoOn.complete(Done.DONE);
+        first.exceptionally(_ -> null).join();
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> service.findings(old).join().conflicts().size() == 1);
+    }
+
+    static ClusterSpec spec(long createdAtMs, long graceMs) {
+        BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, graceMs, createdAtMs);
+        return new ClusterSpec("test", createdAtMs, false, calendar, "USD", 2, 1, 1, ClusterSpec.Salting.HOT, 1, 1000);
+    }
+
     /** Each request waits for the recount, for a while. */
     private Recounting.Result result() {
         Recounting.Result result = null;
@@ -158,12 +227,17 @@ class RecountServiceTest {
     private final class Archives implements LocalArchives {
         @Override
         public CompletableFuture<ArchiveManifest> manifest(ShardId shard, ReadManifest page) {
+            List<ArchivedSegment> wanted = segments.stream()
+                    .filter(segment -> segment.lastStampMs() >= page.fromMs() && segment.firstStampMs() < page.toMs())
+                    .toList();
+            wanted.forEach(segment -> described.add(segment.number()));
             return CompletableFuture.completedFuture(
-                    new ArchiveManifest(List.copyOf(segments), List.copyOf(missing), archivedThroughMs, false));
+                    new ArchiveManifest(wanted, List.copyOf(missing), archivedThroughMs, false));
         }
 
         @Override
         public Path file(ShardId shard, String name) {
+            onOpen.accept(name);
             return store.directory().resolve(name);
         }
 

@@ -1,0 +1,65 @@
+package clickledger.recount;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.duckdb.DuckDBColumnType.BIGINT;
+
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DatabaseTest {
+    /** So late that the first rows have long been handed out. */
+    private static final String FAILS_LATE =
+            "SELECT if(range = 5000000, error('failed half way'), range)::BIGINT AS n FROM range(10000000)";
+
+    private Database database;
+
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        database = new Database(new Limits(2, 256 << 20, 0), folder);
+    }
+
+    @AfterEach
+    void close() {
+        database.close();
+    }
+
+    @Test
+    void anErrorInTheMiddleOfAResultReachesTheCaller() {
+        assertThatThrownBy(() -> database.query(FAILS_LATE, _ -> {})).hasMessageContaining("failed half way");
+        AtomicLong rows = new AtomicLong();
+        assertThatThrownBy(() -> database.stream(FAILS_LATE, _ -> rows.incrementAndGet()));
+        assertThat(rows).hasPositiveValue();
+    }
+
+    @Test
+    void soDoesOneInTheMiddleOfAFunctionsArguments() {
+        database.define("ignore", BIGINT, (_, _) -> {}, BIGINT);
+        assertThatThrownBy(() -> database.number("SELECT count(ignore(n)) FROM (" + FAILS_LATE + ")"))
+                .hasMessageContaining("failed half way");
+    }
+
+    @Test
+    void soDoesAnErrorOfTheFunctionItself() {
+        database.define(
+                "exhaust",
+                BIGINT,
+                (_, _) -> {
+                    throw new OutOfMemoryError("no heap");
+                },
+                BIGINT);
+        assertThatThrownBy(() -> database.number("SELECT count(exhaust(range)) FROM range(10)"))
+                .hasMessageContaining("no heap");
+    }
+
+    @Test
+    void aMissingNumberIsNotZero() {
+        assertThatThrownBy(() -> database.number("SELECT 1 WHERE false")).hasMessageContaining("0 numbers");
+        assertThatThrownBy(() -> database.number("SELECT max(range) FROM range(0)"))
+                .hasMessageContaining("0 numbers");
+    }
+}

@@ -1,0 +1,97 @@
+package clickledger.server.recount;
+
+import static clickledger.core.model.BillingCalendar.DAY_MS;
+
+import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.clicks.archive.ArchiveManifest;
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.ShardId;
+import clickledger.recount.SegmentFiles;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a shard's manifest, up to one period's cut. It reaches back only as far as the recount asks, so its size
+ * doesn't follow the cluster's age. Its calls block.
+ */
+final class ManifestWindow {
+    /** Duplicates and waiting verdicts reach back this far on any day. */
+    private static final long USUAL_REACH_MS = 3 * DAY_MS;
+
+    private static final long READ_TIMEOUT_S = 60;
+
+    private final LocalArchives archives;
+    private final ShardId shard;
+    private final long clusterStartMs;
+    private final long cutMs;
+    private long fromMs;
+    private List<SegmentFiles> segments = List.of();
+
+    ManifestWindow(LocalArchives archives, ShardId shard, ClusterSpec spec, int period) {
+        this.archives = archives;
+        this.shard = shard;
+        clusterStartMs = spec.createdAtMs();
+        cutMs = spec.calendar().cutMs(period);
+        fromMs = spec.calendar().startMs(period) - USUAL_REACH_MS;
+    }
+
+    /** Reads the window again, and returns the stamp up to which this replica holds the archive without a gap. */
+    long refresh() {
+        ArchiveManifest manifest = read();
+        return manifest.segments().stream()
+                .filter(segment -> manifest.missing().contains(segment.number()))
+                .mapToLong(ArchivedSegment::firstStampMs)
+                .min()
+                .orElse(manifest.archivedThroughMs());
+    }
+
+    /** All that was read, which ends with the last segment before the cut. */
+    List<SegmentFiles> segments() {
+        return since(cutMs);
+    }
+
+    /** It starts with an earlier segment or with the log, which shows that none is left out. */
+    List<SegmentFiles> since(long stampMs) {
+        while (segments.isEmpty()
+                || (segments.getFirst().firstPosition() > 0
+                        && segments.getFirst().firstStampMs() >= stampMs)) {
+            if (fromMs < clusterStartMs) {
+                if (segments.isEmpty()) {
+                    break;
+                }
+                throw segments.getFirst().broken("is the first file of the manifest, but not of the log");
+            }
+            fromMs = stampMs < fromMs ? stampMs - DAY_MS : fromMs - (cutMs - fromMs);
+            read();
+        }
+        return segments;
+    }
+
+    private ArchiveManifest read() {
+        ArchiveManifest manifest = new ReadManifest(fromMs, cutMs)
+                .allPages(page -> archives.manifest(shard, page))
+                .orTimeout(READ_TIMEOUT_S, TimeUnit.SECONDS)
+                .join();
+        segments = manifest.segments().stream().map(ManifestWindow::segment).toList();
+        SegmentFiles.requireConsecutive(segments);
+        return manifest;
+    }
+
+    private static SegmentFiles segment(ArchivedSegment listed) {
+        return new SegmentFiles(
+                listed.number(),
+                listed.firstPosition(),
+                listed.endPosition(),
+                listed.firstStampMs(),
+                listed.lastStampMs(),
+                file(listed.attempts()),
+                file(listed.verdicts()));
+    }
+
+    private static SegmentFiles.@Nullable File file(@Nullable ArchiveFile listed) {
+        return listed == null ? null : new SegmentFiles.File(listed.ref().name(), listed.sha256());
+    }
+}
