@@ -32,6 +32,12 @@ final class ClientJson {
         if (verdict.reason() != null) {
             json.put("reason", verdict.reason());
         }
+        if (verdict.publicReason() != null) {
+            json.put("public_reason", verdict.publicReason());
+        }
+        if (verdict.advertiserId() != null) {
+            json.put("advertiser_id", verdict.advertiserId());
+        }
         Instant eventTime = verdict.eventTime();
         if (eventTime != null) {
             json.put("event_time", eventTime.toEpochMilli());

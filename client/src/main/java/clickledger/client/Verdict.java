@@ -3,13 +3,28 @@ package clickledger.client;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** A fraud verdict. Give the click's {@code eventTime} to void a click that is more than a day old. */
+/**
+ * A fraud verdict. A verdict that is sent again with other content needs a new {@code verdictId}.
+ *
+ * @param reason for staff only
+ * @param eventTime the click's; a click that is more than a day old needs it
+ * @param advertiserId if given, a void touches only this advertiser's click
+ * @param publicReason what the advertiser is told
+ */
 public record Verdict(
         String verdictId,
         String clickId,
         Action action,
         @Nullable String reason,
-        @Nullable Instant eventTime) {
+        @Nullable Instant eventTime,
+        @Nullable Long advertiserId,
+        @Nullable String publicReason) {
+
+    /** One for any advertiser's click, with no public reason. */
+    public Verdict(
+            String verdictId, String clickId, Action action, @Nullable String reason, @Nullable Instant eventTime) {
+        this(verdictId, clickId, action, reason, eventTime, null, null);
+    }
 
     public enum Action {
         VOID,

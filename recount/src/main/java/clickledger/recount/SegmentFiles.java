@@ -35,7 +35,8 @@ public record SegmentFiles(
     /** The two kinds of file. */
     public enum Kind {
         ATTEMPTS("0::BIGINT AS advertiser_id, 0::BIGINT AS ad_id, 0::BIGINT AS cost_micros, '' AS source"),
-        VERDICTS("'' AS verdict_id, '' AS action, '' AS reason, '' AS author");
+        VERDICTS("'' AS verdict_id, '' AS action, '' AS reason, '' AS author, "
+                + "0::BIGINT AS advertiser_id, '' AS public_reason, 0::BIGINT AS rules_version");
 
         private final String ownColumns;
 

@@ -23,7 +23,10 @@ export function reasonBadge(reason) {
 export function verdictWords(verdict) {
   return (
     verdict && [
-      verdict.reason ? given(verdict.reason) : muted("no reason given"),
+      verdict.reason || verdict.public_reason
+        ? given(verdict.reason || verdict.public_reason)
+        : muted("no reason given"),
+      verdict.reason && verdict.public_reason && h("div", { class: "note" }, "Public: ", given(verdict.public_reason)),
       h("div", { class: "muted note" }, given(verdict.verdict_id), verdict.author && ` by ${verdict.author}`),
     ]
   );

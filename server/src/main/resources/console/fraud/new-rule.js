@@ -18,7 +18,8 @@ export function newRulePage() {
     idField("Ad id, with its advertiser", "ad_id"),
     field("Source", "source", { maxlength: 128 }),
     field("Limit: clicks per source, ad and minute", "max_clicks_per_minute", { type: "number", min: 1 }),
-    field("Reason, which the advertiser sees", "reason", { maxlength: 128 }),
+    field("Reason, for staff only", "reason", { maxlength: 128 }),
+    field("Public reason, which the advertiser sees", "public_reason", { maxlength: 128 }),
   ];
   return [
     heading("New fraud rule", { trail: [link(href("/rules"), "Fraud rules")] }),

@@ -86,6 +86,7 @@ export function rulePage({ values: [id], signal }) {
           ["Voids", criteriaWords(rule)],
           ["Event time", rangeWords(rule)],
           ["Reason", given(rule.reason)],
+          ["Public reason", given(rule.public_reason)],
           ["Checked through", rule.checked_through && formatSecond(rule.checked_through)],
           ["Made", `${formatSecond(rule.created_at)} by ${rule.created_by}`],
           ["Retracted", rule.retracted_at && `${formatSecond(rule.retracted_at)} by ${rule.retracted_by}`],

@@ -16,15 +16,20 @@ export function voidCard(click) {
     money(click.cost_micros),
     ` ${session().billing.currency}. The void is recorded under your name, and can be retracted.`,
   ];
+  const fields = [
+    field("Reason, for staff only", "reason", { required: true, maxlength: 1024, size: 50 }),
+    field("Public reason, which the advertiser sees", "public_reason", { maxlength: 1024, size: 50 }),
+  ];
   return card(
     "Void this click",
-    form("Void", field("Reason", "reason", { required: true, maxlength: 1024, size: 50 }), async ({ reason }) => {
+    form("Void", fields, async ({ reason, public_reason }) => {
       if (!(await confirmed("Void the click", consequence()))) return;
       await give({
         verdict_id: verdictId,
         click_id: click.click_id,
         action: "void",
         reason,
+        public_reason: public_reason || null,
         event_time: click.event_time,
       });
     }),

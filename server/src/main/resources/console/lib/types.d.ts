@@ -145,6 +145,7 @@ declare namespace Api {
     click_id: string;
     action: "void" | "retract";
     reason: string | null;
+    public_reason: string | null;
     event_time: string | null;
     author: string;
   }
@@ -174,6 +175,7 @@ declare namespace Api {
       verdict_id: string;
       action: "void" | "retract";
       reason: string | null;
+      public_reason: string | null;
       received_at: string;
       author: string | null;
     } | null;
@@ -225,6 +227,7 @@ declare namespace Api {
     source?: string | null;
     max_clicks_per_minute?: number | null;
     reason?: string | null;
+    public_reason?: string | null;
   }
   interface Rule extends Criteria {
     rule_id: number;

@@ -136,7 +136,7 @@ class FraudRulesTest {
                     random.nextBoolean() ? source() : null,
                     createdMs + (random.nextBoolean() ? -DAY_MS : random.nextLong(2 * MINUTE_MS)),
                     createdMs + (1 + random.nextInt(3)) * DAY_MS + random.nextLong(2 * MINUTE_MS));
-            return new RuleTerms(filter, random.nextBoolean() ? 1 + random.nextInt(3) : null, "farm");
+            return new RuleTerms(filter, random.nextBoolean() ? 1 + random.nextInt(3) : null, "farm", null);
         }
 
         private String source() {

@@ -57,6 +57,7 @@ class BillingCommandsTest {
         cluster.awaitSeal("2027-01-05");
         Map<String, Object> fraud = new HashMap<>(verdict("v1", "c0", "void"));
         fraud.put("reason", HOSTILE);
+        fraud.put("public_reason", "invalid traffic");
         cluster.store("/v1/verdicts", List.of(fraud));
         cluster.store(
                 "/v1/clicks",
@@ -181,7 +182,7 @@ class BillingCommandsTest {
                 .orElseThrow();
         assertThat(api.get("/v1/advertisers/17/ledger/" + entryId + "/causes.csv")
                         .text())
-                .endsWith(",-0.250000,v1,\"'=1+1,\"\"<script>\u001b[2J\",admin\r\n");
+                .endsWith(",-0.250000,v1,\"'=1+1,\"\"<script>\u001b[2J\",admin,invalid traffic\r\n");
 
         String token = api.post("/v1/tokens", Map.of("name", "acme", "role", "advertiser", "advertiser_id", "17"))
                 .json()
@@ -192,8 +193,13 @@ class BillingCommandsTest {
                 .get("causes")
                 .get(0)
                 .get("verdict");
-        assertThat(verdict.get("reason").stringValue()).isEqualTo(HOSTILE);
+        assertThat(verdict.get("public_reason").stringValue()).isEqualTo("invalid traffic");
+        assertThat(verdict.get("reason").isNull()).isTrue();
         assertThat(verdict.get("author").isNull()).isTrue();
+        assertThat(api.as(token)
+                        .get("/v1/advertisers/17/ledger/" + entryId + "/causes.csv")
+                        .text())
+                .endsWith(",-0.250000,v1,,,invalid traffic\r\n");
     }
 
     @Test

@@ -31,7 +31,8 @@ final class History {
         cluster.setClock(Instant.parse("2027-01-05T17:00:00Z"));
         cluster.awaitSeal("2027-01-04");
         Map<String, Object> credit = with(verdict("v2", "a1", "void"), "event_time", "2027-01-04T17:00:01Z");
-        cluster.store("/v1/verdicts", List.of(with(credit, "reason", HOSTILE_REASON)));
+        cluster.store(
+                "/v1/verdicts", List.of(with(with(credit, "reason", HOSTILE_REASON), "public_reason", HOSTILE_REASON)));
         cluster.setClock(Instant.parse("2027-01-06T17:00:30Z"));
         cluster.awaitSeal("2027-01-05");
         cluster.publish();

@@ -68,7 +68,8 @@ public final class Wording {
                 + optional(", from ", cause, "source")
                 + optional("; verdict ", verdict, "verdict_id")
                 + optional(" by ", verdict, "author")
-                + optional(": ", verdict, "reason");
+                + optional(": ", verdict, "reason")
+                + optional("; public reason: ", verdict, "public_reason");
     }
 
     private static String optional(String lead, JsonNode parent, String field) {

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param retract whether to withdraw each row's void instead of giving it
  */
 public record VerdictFiles(
-        @Nullable String verdictId, @Nullable String reason, boolean retract) {
+        @Nullable String verdictId,
+        @Nullable String reason,
+        @Nullable String publicReason,
+        boolean retract) {
     private static final int MAX_ID_CHARACTERS = 128;
 
     public void send(List<Path> files, FileOptions options, ClusterOptions cluster, Output output) throws IOException {
@@ -35,19 +38,22 @@ public record VerdictFiles(
 
         @Override
         public List<String> optionalColumns() {
-            return List.of("verdict_id", "action", "reason", "event_time");
+            return List.of("verdict_id", "action", "reason", "public_reason", "event_time");
         }
 
         @Override
         public Verdict item(InputRow row, Path file) {
             String id = row.optionalText("verdict_id");
             String why = row.optionalText("reason");
+            String publicWhy = row.optionalText("public_reason");
             return new Verdict(
                     id != null ? id : verdictId != null ? verdictId : idOf(file),
                     row.text("click_id"),
                     action(row.optionalText("action")),
                     why != null ? why : reason,
-                    row.optionalTime("event_time"));
+                    row.optionalTime("event_time"),
+                    null,
+                    publicWhy != null ? publicWhy : publicReason);
         }
 
         @Override

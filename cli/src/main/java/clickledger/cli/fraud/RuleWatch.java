@@ -48,6 +48,7 @@ record RuleWatch(ClickLedgerClient client, Output output) {
                                 "from",
                                 "to",
                                 "reason",
+                                "public_reason",
                                 "created_by",
                                 "problem")
                         .filter(rule::hasNonNull)

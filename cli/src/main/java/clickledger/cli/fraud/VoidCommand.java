@@ -31,8 +31,17 @@ public final class VoidCommand implements Callable<Integer> {
             description = "CSV or JSON with click_id, and perhaps event_time, verdict_id, action and reason.")
     private List<Path> files = List.of();
 
-    @Option(names = "--reason", paramLabel = "TEXT", description = "The reason of a rule, and of rows that give none.")
+    @Option(
+            names = "--reason",
+            paramLabel = "TEXT",
+            description = "The reason of a rule, and of rows that give none. Only staff see it.")
     private @Nullable String reason;
+
+    @Option(
+            names = "--public-reason",
+            paramLabel = "TEXT",
+            description = "The same for the reason that the advertiser sees.")
+    private @Nullable String publicReason;
 
     @Option(
             names = "--verdict-id",
@@ -78,7 +87,7 @@ public final class VoidCommand implements Callable<Integer> {
             throw new IllegalArgumentException("give either files, or a rule with --from and --to");
         }
         if (terms == null) {
-            new VerdictFiles(verdictId, reason, retract).send(files, fileOptions, cluster, output);
+            new VerdictFiles(verdictId, reason, publicReason, retract).send(files, fileOptions, cluster, output);
         } else if (retract || verdictId != null) {
             throw new IllegalArgumentException(
                     "--retract and --verdict-id are for files; see clickledger rules retract");
@@ -97,6 +106,7 @@ public final class VoidCommand implements Callable<Integer> {
         body.put("ad_id", rule.ad);
         body.put("max_clicks_per_minute", rule.limit);
         body.put("reason", reason);
+        body.put("public_reason", publicReason);
         Duration timeout = Duration.ofMillis(RuleRequests.PREVIEW_TIMEOUT_MS).plusSeconds(10);
         try (ClickLedgerClient client =
                 cluster.client().readTimeout(timeout).stallTimeout(timeout).open()) {

@@ -159,10 +159,12 @@ final class Leader {
 
     private static int bytesOf(Verdict verdict) {
         String reason = verdict.reason();
+        String publicReason = verdict.publicReason();
         return VERDICT_OVERHEAD_BYTES
                 + verdict.verdictId().length()
                 + verdict.clickId().length()
                 + verdict.author().length()
-                + (reason == null ? 0 : reason.length());
+                + (reason == null ? 0 : reason.length())
+                + (publicReason == null ? 0 : publicReason.length());
     }
 }

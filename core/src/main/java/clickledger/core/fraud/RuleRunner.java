@@ -96,21 +96,27 @@ final class RuleRunner {
     private CompletableFuture<?> sendOutbox(Stored stored) {
         Rule rule = stored.rule();
         List<List<ClickKey>> outbox = stored.work().outbox();
-        String reason = rule.terms().reason();
         return logs.each(shard -> store(
                 shard,
                 outbox.isEmpty()
                         ? List.of()
                         : outbox.get(shard).stream()
-                                .map(click -> new Verdict(
-                                        // The event time tells apart two clicks that had one id, days apart.
-                                        "rule-" + id + "-" + click.eventTimeMs(),
-                                        click.clickId(),
-                                        Verdict.Action.VOID,
-                                        reason,
-                                        click.eventTimeMs(),
-                                        rule.author()))
+                                .map(click -> voidOf(rule, click))
                                 .toList()));
+    }
+
+    /** The event time in its id tells apart two clicks that had one id, days apart. */
+    private static Verdict voidOf(Rule rule, ClickKey click) {
+        return new Verdict(
+                "rule-" + rule.id() + "-" + click.eventTimeMs(),
+                click.clickId(),
+                Verdict.Action.VOID,
+                rule.terms().reason(),
+                click.eventTimeMs(),
+                rule.author(),
+                null,
+                rule.terms().publicReason(),
+                ClickRules.VERSION);
     }
 
     /** Gives how long to pause before the next step. */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public record RuleTerms(
         ClickFilter filter,
         @Nullable Integer maxClicksPerMinute,
-        @Nullable String reason) {
+        @Nullable String reason,
+        @Nullable String publicReason) {
     /** A day short of what a verdict reaches, which leaves a rule the time to get through its clicks. */
     static final long REACH_MS = 59 * BillingCalendar.DAY_MS;
 

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * shards' logs alone, so a new leader builds another from the logged pass and finds the very rest.
  */
 final class Sweep {
-    /** With the longest ids and reason, their voids still fit one request. */
-    private static final int CLICKS_A_STEP = 10_000;
+    /** With the longest ids and reasons, their voids still fit one request. */
+    private static final int CLICKS_A_STEP = 5000;
 
     /** A void reaches 60 days back, and is sent within the hour. */
     private static final long VOID_REACH_MS = 60 * ClickRules.MAX_AGE_MS - 3_600_000;

@@ -2,6 +2,9 @@ package clickledger.core.model;
 
 /** The time limits in the rules of counting. Every limit includes its border. */
 public final class ClickRules {
+    /** The version of the rules that new verdicts are stored with. A stored row keeps the meaning of its own. */
+    public static final int VERSION = 1;
+
     public static final long WINDOW_MS = 60_000;
     public static final long MAX_AGE_MS = 86_400_000;
     public static final long MAX_AHEAD_MS = 300_000;

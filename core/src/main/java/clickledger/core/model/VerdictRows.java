@@ -9,24 +9,39 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The packed form of a verdict: a byte of flags; verdict id, click id, reason and author, each as its length plus one
- * (0 for none) and its UTF-8; then any event time. It spares the garbage collector nine objects a verdict.
+ * (0 for none) and its UTF-8; then any event time, advertiser and public reason. The flags' upper half is the rules'
+ * version less one. It spares the garbage collector nine objects a verdict.
  */
 public final class VerdictRows {
     private static final int RETRACTS = 1;
     private static final int HAS_EVENT_TIME = 2;
+    private static final int HAS_ADVERTISER = 4;
+    private static final int HAS_PUBLIC_REASON = 8;
+    private static final int VERSION_SHIFT = 4;
 
     private VerdictRows() {}
 
     public static void append(ByteWriter rows, Verdict verdict) {
         Long eventTimeMs = verdict.eventTimeMs();
         int action = verdict.action() == Verdict.Action.RETRACT ? RETRACTS : 0;
-        rows.writeByte(action | (eventTimeMs == null ? 0 : HAS_EVENT_TIME));
+        Long advertiserId = verdict.advertiserId();
+        rows.writeByte(action
+                | (eventTimeMs == null ? 0 : HAS_EVENT_TIME)
+                | (advertiserId == null ? 0 : HAS_ADVERTISER)
+                | (verdict.publicReason() == null ? 0 : HAS_PUBLIC_REASON)
+                | (verdict.rulesVersion() - 1) << VERSION_SHIFT);
         writeText(rows, verdict.verdictId());
         writeText(rows, verdict.clickId());
         writeText(rows, verdict.reason());
         writeText(rows, verdict.author());
         if (eventTimeMs != null) {
             rows.writeSigned(eventTimeMs);
+        }
+        if (advertiserId != null) {
+            rows.writeUnsigned(advertiserId);
+        }
+        if (verdict.publicReason() != null) {
+            writeText(rows, verdict.publicReason());
         }
     }
 
@@ -38,7 +53,11 @@ public final class VerdictRows {
         String author = requireNonNull(readText(rows));
         Long eventTimeMs = (flags & HAS_EVENT_TIME) == 0 ? null : rows.readSigned();
         Verdict.Action action = (flags & RETRACTS) == 0 ? Verdict.Action.VOID : Verdict.Action.RETRACT;
-        return new Verdict(verdictId, clickId, action, reason, eventTimeMs, author);
+        Long advertiserId = (flags & HAS_ADVERTISER) == 0 ? null : rows.readUnsigned();
+        String publicReason = (flags & HAS_PUBLIC_REASON) == 0 ? null : readText(rows);
+        int rulesVersion = 1 + (flags >> VERSION_SHIFT);
+        return new Verdict(
+                verdictId, clickId, action, reason, eventTimeMs, author, advertiserId, publicReason, rulesVersion);
     }
 
     private static void writeText(ByteWriter rows, @Nullable String text) {

@@ -42,24 +42,27 @@ record Cause(
             "cost_delta",
             "verdict_id",
             "reason",
-            "author");
+            "author",
+            "public_reason");
 
-    /** Advertisers are not told who gave it. */
+    /** Only staff are told who gave it, and its {@code reason}. */
     record CausingVerdict(
             String verdictId,
             Verdict.Action action,
             @Nullable String reason,
+            @Nullable String publicReason,
             Instant receivedAt,
             @Nullable String author) {
         static CausingVerdict of(AnsweredVerdict stored, Caller caller) {
             Verdict verdict = stored.verdict();
-            String author = caller.role() == Role.ADVERTISER ? null : verdict.author();
+            boolean isStaff = caller.role() != Role.ADVERTISER;
             return new CausingVerdict(
                     verdict.verdictId(),
                     verdict.action(),
-                    verdict.reason(),
+                    isStaff ? verdict.reason() : null,
+                    verdict.publicReason(),
                     Instant.ofEpochMilli(stored.stampMs()),
-                    author);
+                    isStaff ? verdict.author() : null);
         }
     }
 
@@ -89,6 +92,7 @@ record Cause(
                 Money.ofMicros(BigInteger.valueOf(change == Change.Kind.VOID ? -costMicros : costMicros)),
                 verdict == null ? null : verdict.verdictId(),
                 verdict == null ? null : verdict.reason(),
-                verdict == null ? null : verdict.author());
+                verdict == null ? null : verdict.author(),
+                verdict == null ? null : verdict.publicReason());
     }
 }

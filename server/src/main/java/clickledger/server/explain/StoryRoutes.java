@@ -88,6 +88,7 @@ public final class StoryRoutes {
             String clickId,
             Verdict.Action action,
             @Nullable String reason,
+            @Nullable String publicReason,
             @Nullable Instant eventTime,
             String author) {
 
@@ -100,6 +101,7 @@ public final class StoryRoutes {
                     verdict.clickId(),
                     verdict.action(),
                     verdict.reason(),
+                    verdict.publicReason(),
                     verdict.eventTimeMs() == null ? null : Instant.ofEpochMilli(verdict.eventTimeMs()),
                     verdict.author());
         }

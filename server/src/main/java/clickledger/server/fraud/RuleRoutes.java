@@ -39,7 +39,8 @@ public final class RuleRoutes {
             @Nullable Id adId,
             @Nullable String source,
             @Nullable Integer maxClicksPerMinute,
-            @Nullable String reason) {
+            @Nullable String reason,
+            @Nullable String publicReason) {
 
         static Terms of(RuleTerms terms) {
             ClickFilter filter = terms.filter();
@@ -50,7 +51,8 @@ public final class RuleRoutes {
                     filter.adId() == null ? null : new Id(filter.adId()),
                     filter.source(),
                     terms.maxClicksPerMinute(),
-                    terms.reason());
+                    terms.reason(),
+                    terms.publicReason());
         }
     }
 

@@ -10,8 +10,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads a rule's terms. Unlike elsewhere an unknown field is an error, since a misspelt one would widen the rule. */
 final class RuleTermsReader {
-    private static final List<String> FIELDS =
-            List.of("from", "to", "advertiser_id", "ad_id", "source", "max_clicks_per_minute", "reason");
+    private static final List<String> FIELDS = List.of(
+            "from", "to", "advertiser_id", "ad_id", "source", "max_clicks_per_minute", "reason", "public_reason");
     private static final int MAX_TEXT_CHARACTERS = 128;
     private static final int MAX_LIMIT = 1_000_000_000;
 
@@ -44,7 +44,8 @@ final class RuleTermsReader {
         if (limit != null && limit > MAX_LIMIT) {
             throw Problem.invalid("max_clicks_per_minute must be at most " + MAX_LIMIT);
         }
-        return new RuleTerms(filter, limit == null ? null : limit.intValue(), text(body, "reason"));
+        return new RuleTerms(
+                filter, limit == null ? null : limit.intValue(), text(body, "reason"), text(body, "public_reason"));
     }
 
     private static long time(JsonNode body, String field) {

@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Verdicts, and an estimate of their size on the wire that is never too low. */
 final class VerdictPart extends Part {
-    private static final int FRAMING_BYTES = 96;
+    private static final int FRAMING_BYTES = 160;
 
     private final List<Verdict> verdicts = new ArrayList<>();
     private int bytes;
@@ -32,6 +32,7 @@ final class VerdictPart extends Part {
                 + ByteBufUtil.utf8MaxBytes(verdict.verdictId())
                 + verdict.clickId().length()
                 + (verdict.reason() == null ? 0 : ByteBufUtil.utf8MaxBytes(verdict.reason()))
+                + (verdict.publicReason() == null ? 0 : ByteBufUtil.utf8MaxBytes(verdict.publicReason()))
                 + verdict.author().length();
     }
 

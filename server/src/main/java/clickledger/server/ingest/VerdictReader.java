@@ -3,6 +3,7 @@ package clickledger.server.ingest;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.Partitions;
 import clickledger.core.model.Verdict;
 import clickledger.server.http.Problem;
@@ -13,12 +14,13 @@ import tools.jackson.core.JsonParser;
 /** Reads the verdicts of one author. */
 final class VerdictReader extends ItemReader<VerdictPart> {
     private static final Fields FIELDS =
-            Fields.of(List.of("verdict_id", "click_id", "action"), List.of("reason", "event_time"));
+            Fields.of(List.of("verdict_id", "click_id", "action"), List.of("reason", "event_time", "public_reason"));
     private static final int VERDICT_ID = 0;
     private static final int CLICK_ID = 1;
     private static final int ACTION = 2;
     private static final int REASON = 3;
     private static final int EVENT_TIME = 4;
+    private static final int PUBLIC_REASON = 5;
     private static final int MAX_ID_CHARACTERS = 128;
     private static final int MAX_REASON_CHARACTERS = 1_024;
 
@@ -28,6 +30,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     private String verdictId = "";
     private Verdict.Action action = Verdict.Action.VOID;
     private String reason = "";
+    private String publicReason = "";
     private long eventTimeMs;
 
     VerdictReader(String author) {
@@ -48,6 +51,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
             case ACTION ->
                 action = Values.choice(name, values.text(name, json, MAX_ID_CHARACTERS), Verdict.Action.class);
             case REASON -> reason = values.text(name, json, MAX_REASON_CHARACTERS);
+            case PUBLIC_REASON -> publicReason = values.text(name, json, MAX_REASON_CHARACTERS);
             default -> eventTimeMs = values.timeMs(name, json);
         }
     }
@@ -72,6 +76,9 @@ final class VerdictReader extends ItemReader<VerdictPart> {
                         action,
                         has(REASON) ? reason : null,
                         has(EVENT_TIME) ? eventTimeMs : null,
-                        author));
+                        author,
+                        null,
+                        has(PUBLIC_REASON) ? publicReason : null,
+                        ClickRules.VERSION));
     }
 }

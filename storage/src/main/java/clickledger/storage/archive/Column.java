@@ -9,8 +9,16 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.Type;
 
-/** One column of a flat Parquet schema: a 64-bit integer or UTF-8 text. */
-record Column(String name, Kind kind, boolean optional) {
+/**
+ * One column of a flat Parquet schema: a 64-bit integer or UTF-8 text.
+ *
+ * @param sinceFormat files of an earlier format lack it. Such columns come last in their table
+ */
+record Column(String name, Kind kind, boolean optional, int sinceFormat) {
+    Column(String name, Kind kind, boolean optional) {
+        this(name, kind, optional, 1);
+    }
+
     enum Kind {
         INTEGER,
         TEXT,
@@ -29,7 +37,11 @@ record Column(String name, Kind kind, boolean optional) {
     }
 
     Column orNull() {
-        return new Column(name, kind, true);
+        return new Column(name, kind, true, sinceFormat);
+    }
+
+    Column since(int format) {
+        return new Column(name, kind, optional, format);
     }
 
     boolean isText() {

@@ -25,8 +25,7 @@ final class PageIndex {
     /** For each chunk, where its pages start and the last ends, counted from the first. */
     private final AtomicReferenceArray<int[]> bounds;
 
-    PageIndex(StoredFile file, List<Column> schema, int rows) {
-        this.schema = schema;
+    PageIndex(StoredFile file, List<Column> table, int rows) {
         this.rows = rows;
         long trailerAt = file.ref().sizeBytes() - TRAILER_BYTES;
         int footerBytes = ByteBuffer.wrap(file.read(trailerAt, TRAILER_BYTES))
@@ -34,6 +33,7 @@ final class PageIndex {
                 .getInt();
         FileMetaData footer = file.parse(file.read(trailerAt - footerBytes, footerBytes), Util::readFileMetaData);
         layout = layoutOf(file, footer);
+        schema = layout.columnsOf(table);
         file.check(
                 footer.getRow_groupsSize() == Math.ceilDiv(rows, ParquetLayout.GROUP_ROWS)
                         && footer.getRow_groups().stream().allMatch(group -> group.getColumnsSize() == schema.size()),
@@ -47,6 +47,10 @@ final class PageIndex {
 
     ParquetLayout layout() {
         return layout;
+    }
+
+    boolean has(int column) {
+        return column < schema.size();
     }
 
     /** The page that holds the row, as it is stored. */

@@ -2,11 +2,14 @@ package clickledger.storage.archive;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.List;
 import java.util.zip.CRC32;
 
 /** What the writer and the reader agree on, beyond the Parquet standard. The newest format comes first. */
 enum ParquetLayout {
     /** A retry that is no longer in memory decompresses one page of ids, so those are short. */
+    FORMAT_3("3", 256, true),
+    /** Release 0.2.0, whose verdicts have three columns fewer. It is still written, to make a listed file again. */
     FORMAT_2("2", 256, true),
     /** Release 0.1.0. It is still written, to make a listed file again. */
     FORMAT_1("1", 1024, false);
@@ -30,6 +33,13 @@ enum ParquetLayout {
 
     String format() {
         return format;
+    }
+
+    /** The columns of a table that a file of this format has. */
+    List<Column> columnsOf(List<Column> table) {
+        return table.stream()
+                .filter(column -> column.sinceFormat() <= Integer.parseInt(format))
+                .toList();
     }
 
     /** A power of two, and at most {@link #PAGE_ROWS}. */

@@ -37,8 +37,14 @@ final class ParquetReader {
         index = cache.pageIndex(listed, () -> new PageIndex(file, schema, listed.rows()));
     }
 
+    /** A column that the file's format lacks is null throughout. */
     boolean isNull(int column, int row) {
-        return page(column, row).isNull(row);
+        return !index.has(column) || page(column, row).isNull(row);
+    }
+
+    @Nullable
+    Long integerOrNull(int column, int row) {
+        return isNull(column, row) ? null : Long.valueOf(integer(column, row));
     }
 
     long integer(int column, int row) {

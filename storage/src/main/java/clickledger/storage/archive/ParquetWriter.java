@@ -49,6 +49,10 @@ final class ParquetWriter implements AutoCloseable {
         return columns[index];
     }
 
+    boolean has(int column) {
+        return column < columns.length;
+    }
+
     void endRow() {
         if ((++rows & (shortestPageRows - 1)) == 0) {
             try {

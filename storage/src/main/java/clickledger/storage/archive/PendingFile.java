@@ -19,7 +19,7 @@ final class PendingFile implements AutoCloseable {
 
     PendingFile(ParquetLayout layout, String table, List<Column> schema) {
         this.table = table;
-        writer = new ParquetWriter(layout, schema);
+        writer = new ParquetWriter(layout, layout.columnsOf(schema));
     }
 
     ParquetWriter writer() {

@@ -4,6 +4,7 @@ import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of a verdicts file. */
 final class VerdictTable {
@@ -16,7 +17,10 @@ final class VerdictTable {
             Column.text("action"),
             Column.text("reason").orNull(),
             Column.integer("event_time_ms").orNull(),
-            Column.text("author"));
+            Column.text("author"),
+            Column.integer("advertiser_id").orNull().since(3),
+            Column.text("public_reason").orNull().since(3),
+            Column.integer("rules_version").since(3));
 
     static final int POSITION = 0;
     private static final int STAMP = 1;
@@ -26,6 +30,9 @@ final class VerdictTable {
     private static final int REASON = 5;
     private static final int EVENT_TIME = 6;
     private static final int AUTHOR = 7;
+    private static final int ADVERTISER = 8;
+    private static final int PUBLIC_REASON = 9;
+    private static final int RULES_VERSION = 10;
 
     private VerdictTable() {}
 
@@ -36,14 +43,22 @@ final class VerdictTable {
         out.column(CLICK_ID).add(verdict.clickId());
         out.column(ACTION).add(verdict.action().name().toLowerCase(Locale.ROOT));
         out.column(REASON).add(verdict.reason());
-        Long eventTimeMs = verdict.eventTimeMs();
-        if (eventTimeMs == null) {
-            out.column(EVENT_TIME).addNull();
-        } else {
-            out.column(EVENT_TIME).add(eventTimeMs);
-        }
+        add(out.column(EVENT_TIME), verdict.eventTimeMs());
         out.column(AUTHOR).add(verdict.author());
+        if (out.has(RULES_VERSION)) {
+            add(out.column(ADVERTISER), verdict.advertiserId());
+            out.column(PUBLIC_REASON).add(verdict.publicReason());
+            out.column(RULES_VERSION).add(verdict.rulesVersion());
+        }
         out.endRow();
+    }
+
+    private static void add(ColumnWriter column, @Nullable Long value) {
+        if (value == null) {
+            column.addNull();
+        } else {
+            column.add(value);
+        }
     }
 
     static VerdictRow read(ParquetReader in, int row) {
@@ -52,8 +67,11 @@ final class VerdictTable {
                 in.text(CLICK_ID, row),
                 Verdict.Action.valueOf(in.text(ACTION, row).toUpperCase(Locale.ROOT)),
                 in.textOrNull(REASON, row),
-                in.isNull(EVENT_TIME, row) ? null : Long.valueOf(in.integer(EVENT_TIME, row)),
-                in.text(AUTHOR, row));
+                in.integerOrNull(EVENT_TIME, row),
+                in.text(AUTHOR, row),
+                in.integerOrNull(ADVERTISER, row),
+                in.textOrNull(PUBLIC_REASON, row),
+                in.isNull(RULES_VERSION, row) ? 1 : (int) in.integer(RULES_VERSION, row));
         return new VerdictRow(in.integer(POSITION, row), in.integer(STAMP, row), verdict);
     }
 }

@@ -258,9 +258,9 @@ class ParquetArchiveTest {
         ArchivedSegment segment = write(awkwardRows(3, 10));
         byte[] bytes = store.bytes(segment.attempts().ref().name());
         int key = new String(bytes, ISO_8859_1).indexOf(ParquetLayout.FORMAT_KEY);
-        bytes[new String(bytes, ISO_8859_1).indexOf('2', key)] = '3';
+        bytes[new String(bytes, ISO_8859_1).indexOf('3', key)] = '9';
 
-        assertThatThrownBy(() -> scan(segment)).hasMessageContaining("archive format 3");
+        assertThatThrownBy(() -> scan(segment)).hasMessageContaining("archive format 9");
     }
 
     private ArchivedSegment write(SampleSegment rows) {
@@ -299,7 +299,18 @@ class ParquetArchiveTest {
             rows.add(stampMs, new Attempt(id, advertiser, random.nextLong(1, Long.MAX_VALUE), eventTimeMs, cost, text));
             if (i % 50 == 0) {
                 Verdict.Action action = random.nextBoolean() ? Verdict.Action.VOID : Verdict.Action.RETRACT;
-                rows.add(stampMs, new Verdict("v" + i, id, action, text, i % 3 == 0 ? null : eventTimeMs, "admin"));
+                rows.add(
+                        stampMs,
+                        new Verdict(
+                                "v" + i,
+                                id,
+                                action,
+                                text,
+                                i % 3 == 0 ? null : eventTimeMs,
+                                "admin",
+                                i % 7 == 0 ? null : advertiser,
+                                texts[i / 50 % texts.length],
+                                1 + i / 50 % 2));
             }
         }
         return rows;
@@ -329,7 +340,10 @@ class ParquetArchiveTest {
                             Verdict.Action.valueOf(row.getString("action").toUpperCase(Locale.ROOT)),
                             row.getString("reason"),
                             (Long) row.getObject("event_time_ms"),
-                            row.getString("author"));
+                            row.getString("author"),
+                            (Long) row.getObject("advertiser_id"),
+                            row.getString("public_reason"),
+                            row.getInt("rules_version"));
                     read.verdict(row.getLong("position"), row.getLong("stamp_ms"), verdict);
                 }
             }

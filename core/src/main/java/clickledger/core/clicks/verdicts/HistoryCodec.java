@@ -23,6 +23,7 @@ final class HistoryCodec {
     private static final int STATUS_SHIFT = 3;
     private static final int STATUS_MASK = 7;
     private static final int HAS_FOUND = 1 << 6;
+    private static final int HAS_PUBLIC_REASON = 1 << 7;
 
     /** A key's void is in one of these states, or else keeps void the click whose number is added to the last. */
     private static final int IDLE = 0;
@@ -101,17 +102,22 @@ final class HistoryCodec {
     private static void writeTold(ByteWriter out, AnsweredVerdict told, long stampMs) {
         Verdict verdict = told.verdict();
         String reason = verdict.reason();
+        String publicReason = verdict.publicReason();
         Long eventTimeMs = verdict.eventTimeMs();
         out.writeByte((verdict.action() == Verdict.Action.RETRACT ? RETRACTION : 0)
                 | (reason == null ? 0 : HAS_REASON)
                 | (eventTimeMs == null ? 0 : HAS_EVENT_TIME)
                 | (told.foundMs() == null ? 0 : HAS_FOUND)
+                | (publicReason == null ? 0 : HAS_PUBLIC_REASON)
                 | told.status().code() << STATUS_SHIFT);
         if (reason != null) {
             writeText(out, reason);
         }
         if (eventTimeMs != null) {
             out.writeSigned(stampMs - eventTimeMs);
+        }
+        if (publicReason != null) {
+            writeText(out, publicReason);
         }
         writeText(out, verdict.author());
         writeAge(out, told.stampMs(), stampMs);
@@ -126,7 +132,9 @@ final class HistoryCodec {
         Verdict.Action action = (flags & RETRACTION) == 0 ? Verdict.Action.VOID : Verdict.Action.RETRACT;
         String reason = (flags & HAS_REASON) == 0 ? null : readText(in);
         Long eventTimeMs = (flags & HAS_EVENT_TIME) == 0 ? null : stampMs - in.readSigned();
-        Verdict verdict = new Verdict(verdictId, clickId, action, reason, eventTimeMs, readText(in));
+        String publicReason = (flags & HAS_PUBLIC_REASON) == 0 ? null : readText(in);
+        Verdict verdict =
+                new Verdict(verdictId, clickId, action, reason, eventTimeMs, readText(in), null, publicReason, 1);
         return new AnsweredVerdict(
                 verdict,
                 readAge(in, stampMs),

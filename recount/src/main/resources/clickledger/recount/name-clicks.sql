@@ -1,0 +1,46 @@
+-- What the voids of one range of ids need to find their clicks. See "Finding a void's click" in docs/counting.md.
+
+CREATE OR REPLACE VIEW verdicts AS FROM verdict_history WHERE ${in_range};
+CREATE OR REPLACE TABLE judged_tries AS FROM tries WHERE id_hash IN (FROM judged);
+CREATE OR REPLACE TABLE clicks AS FROM judged_tries WHERE is_click;
+
+CREATE OR REPLACE VIEW inexact AS
+    FROM (FROM verdicts WHERE is_void AND version > 1 AND event_time_ms IS NOT NULL) v
+    ANTI JOIN clicks c ON v.click_id = c.click_id AND v.event_time_ms = c.event_time_ms AND c.position < v.position
+        AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id);
+
+-- The event times of a click's attempts so far. Those of two clicks never overlap, and within a click they are at most
+-- two horizons apart. So the nearest span belongs to the nearest attempt, and no void is compared with every attempt.
+CREATE OR REPLACE TABLE spans AS
+    SELECT click_position, position,
+        min(event_time_ms) OVER so_far AS earliest_ms, max(event_time_ms) OVER so_far AS latest_ms
+    FROM (
+        SELECT click_position, event_time_ms, min(position) AS position
+        FROM judged_tries
+        WHERE id_hash IN (SELECT id_hash FROM inexact)
+        GROUP BY ALL)
+    WINDOW so_far AS (PARTITION BY click_position ORDER BY position);
+
+CREATE OR REPLACE MACRO nearest_clicks(voids) AS TABLE
+    SELECT position, min(click_position) AS click_position, count(*) > 1 AS is_tie
+    FROM (
+        SELECT v.position, s.click_position,
+            greatest(s.earliest_ms - v.event_time_ms, v.event_time_ms - s.latest_ms, 0) AS distance_ms
+        FROM query_table(voids) v
+        JOIN clicks c ON v.click_id = c.click_id AND c.position < v.position
+            AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id)
+        ASOF JOIN spans s ON c.position = s.click_position AND v.position > s.position
+        QUALIFY distance_ms = min(distance_ms) OVER (PARTITION BY v.position))
+    WHERE distance_ms <= horizon_ms()
+    GROUP BY position;
+
+CREATE OR REPLACE MACRO not_retracted(voids) AS TABLE
+    FROM query_table(voids) v
+    ANTI JOIN (FROM verdicts WHERE NOT is_void) r ON v.click_id = r.click_id AND v.verdict_id = r.verdict_id
+        AND r.position < v.position AND v.stamp_ms - r.stamp_ms <= memory_ms(v.version);
+
+-- The voids that are rejected if their key is free.
+CREATE OR REPLACE TABLE ties AS
+    WITH of_reused_ids AS (FROM inexact WHERE id_hash IN (SELECT id_hash FROM clicks GROUP BY id_hash HAVING count(*) > 1)),
+    searching AS (FROM not_retracted(of_reused_ids))
+    SELECT position FROM nearest_clicks(searching) WHERE is_tie;

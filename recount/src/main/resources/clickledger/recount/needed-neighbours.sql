@@ -1,0 +1,17 @@
+-- The stamps, inclusive, of the attempts whose event times may be within the horizon of a void's. Most voids give the
+-- exact time of their id's first click, and need none. Ask this once needed-attempts.sql finds nothing more.
+WITH firsts AS (
+    SELECT click_id, min(position) AS position,
+        arg_min(event_time_ms, position) AS event_time_ms, arg_min(advertiser_id, position) AS advertiser_id
+    FROM attempt_history
+    WHERE id_hash IN (FROM judged)
+    GROUP BY click_id),
+needs (first_ms, last_ms) AS (
+    SELECT event_time_ms - horizon_ms() - lead_ms(), least(event_time_ms + horizon_ms() + day_ms(), stamp_ms)
+    FROM (
+        FROM verdict_history
+        WHERE is_void AND version > 1
+            AND event_time_ms BETWEEN stamp_ms - reach_ms() - horizon_ms() AND stamp_ms + lead_ms() + horizon_ms()) v
+    ANTI JOIN firsts c ON v.click_id = c.click_id AND v.event_time_ms = c.event_time_ms AND c.position < v.position
+        AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id))
+SELECT min(first_ms), max(last_ms) FROM needs GROUP BY first_ms // 3600000
