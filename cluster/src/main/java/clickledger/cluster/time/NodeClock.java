@@ -1,0 +1,341 @@
+package clickledger.cluster.time;
+
+import clickledger.cluster.time.ClockReading.State;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
+import clickledger.core.replica.Refusal;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's copy of the cluster time. It runs on the monotonic clock, and heartbeats keep the copies together. Wall
+ * clocks only slew it and bound it, because all of them may follow one bad time server, and a stamp can't be taken back.
+ * It leaps only for an operator, or for traffic after a full stop. {@code docs/time.md} has the rules.
+ *
+ * <p>It has no thread of its own, and is safe for any.
+ */
+public final class NodeClock {
+    /** Clocks this close count as the same. */
+    static final long TOLERANCE_MS = 2000;
+
+    static final long SHORT_STOP_MS = 5 * 60_000;
+    static final long STEADY_MS = 15 * 60_000;
+    static final long SAVE_EVERY_MS = 5000;
+
+    /** A millisecond in this many is the slew of 0.1%. */
+    private static final long SLEW_EVERY_MS = 1000;
+    /** Nodes slew at different moments. If they followed each other's every millisecond, the slews would add up. */
+    private static final long DEAD_BAND_MS = 250;
+    /** Three rounds of heartbeats, in which a node whose clock has kept running would be heard. */
+    private static final long AWAIT_OTHERS_MS = 1500;
+
+    private final Surroundings around;
+    private final PeerClocks peers = new PeerClocks();
+    private final RecentAttempts recent = new RecentAttempts();
+
+    // These two are read without the lock for each write.
+    private volatile long offsetMs;
+    private volatile PullWindow window = PullWindow.CLOSED;
+
+    private State state;
+    private long confirmations;
+    private long leaptMs;
+    private @Nullable Saved saved;
+
+    private long majorityWallOffsetMs;
+    private boolean wallsAgree;
+    private long wallsAgreeSinceMs;
+    private long steadyWallOffsetMs;
+    private long steadySinceMs;
+    private long slewedAtMs;
+
+    /**
+     * What a clock is given.
+     *
+     * @param local whether any click pulls it at once, as a laptop needs after its sleep
+     * @param quorum the fewest nodes on which a shard can serve
+     * @param save must not block. A lost save only makes the next full stop seem longer
+     */
+    public record Surroundings(
+            int self,
+            boolean local,
+            LongSupplier wallMs,
+            LongSupplier elapsedMs,
+            IntSupplier members,
+            IntSupplier quorum,
+            Consumer<Saved> save) {}
+
+    /** What outlasts a stop. */
+    public record Saved(long timeMs, long confirmations, long leaptMs) {}
+
+    public NodeClock(Surroundings around, @Nullable Saved saved) {
+        this.around = around;
+        this.saved = saved;
+        long elapsedMs = elapsedMs();
+        majorityWallOffsetMs = around.wallMs().getAsLong() - elapsedMs;
+        steadyWallOffsetMs = majorityWallOffsetMs;
+        steadySinceMs = elapsedMs;
+        slewedAtMs = elapsedMs;
+        state = saved == null ? State.UNSET : State.STOPPED;
+        if (saved != null) {
+            offsetMs = saved.timeMs() - elapsedMs;
+            confirmations = saved.confirmations();
+            leaptMs = saved.leaptMs();
+        }
+    }
+
+    /** For this node's next heartbeat. */
+    public synchronized ClockReading reading() {
+        return reading(elapsedMs());
+    }
+
+    /** Notes the answer, just received, to a call that was sent at {@code sentElapsedMs}. */
+    public synchronized void heard(int node, ClockReading reading, long sentElapsedMs) {
+        long elapsedMs = elapsedMs();
+        peers.note(node, reading, sentElapsedMs, elapsedMs);
+        adjust(elapsedMs);
+    }
+
+    /** Call it with each round of heartbeats. */
+    public synchronized void tick() {
+        long elapsedMs = elapsedMs();
+        adjust(elapsedMs);
+        if (state != State.RUNNING) {
+            return;
+        }
+        if (wallsAgree && window.isOpen() && elapsedMs - steadySinceMs >= STEADY_MS) {
+            recent.reachedByATenth(elapsedMs).ifPresent(timeMs -> pull(timeMs, elapsedMs));
+        }
+        long timeMs = elapsedMs + offsetMs;
+        if (saved == null
+                || Math.abs(timeMs - saved.timeMs()) >= SAVE_EVERY_MS
+                || confirmations != saved.confirmations()) {
+            saved = new Saved(timeMs, confirmations, leaptMs);
+            around.save().accept(saved);
+        }
+    }
+
+    /** The cluster time, if this node has it, and its wall clock is within 2 s of a majority of the voters'. */
+    public synchronized OptionalLong trustedNowMs(List<Integer> voters) {
+        long wallMs = around.wallMs().getAsLong();
+        long elapsedMs = elapsedMs();
+        int agreeing = 0;
+        for (int node : voters) {
+            Long theirsMs = peers.wallMs(node, elapsedMs);
+            if (node == around.self() || (theirsMs != null && Math.abs(theirsMs - wallMs) <= TOLERANCE_MS)) {
+                agreeing++;
+            }
+        }
+        return state == State.RUNNING && agreeing > voters.size() / 2
+                ? OptionalLong.of(elapsedMs + offsetMs)
+                : OptionalLong.empty();
+    }
+
+    /** How far the cluster time is behind this node's wall clock; 0 if that is 2 s or less. */
+    public long lagMs() {
+        long lagMs = around.wallMs().getAsLong() - elapsedMs() - offsetMs;
+        return lagMs > TOLERANCE_MS ? lagMs : 0;
+    }
+
+    /** Notes attempts that a leader was offered. It reads them only while they could pull. */
+    public void offered(AttemptRows attempts) {
+        PullWindow seen = window;
+        if (seen.awaitsFirstAttempt() || ((seen.isOpen() || around.local()) && lagMs() > 0)) {
+            note(attempts);
+        }
+    }
+
+    public synchronized ClockStatus status() {
+        long elapsedMs = elapsedMs();
+        return new ClockStatus(
+                state == State.RUNNING ? Long.valueOf(elapsedMs + offsetMs) : null,
+                elapsedMs + majorityWallOffsetMs,
+                around.local() || window.isOpen(),
+                leaptMs);
+    }
+
+    /** Moves the cluster time to the majority's wall clock, forward or back, if that shows about the given time. */
+    public synchronized ClockStatus confirm(long statedMs) {
+        long elapsedMs = elapsedMs();
+        adjust(elapsedMs);
+        if (state != State.RUNNING || !wallsAgree) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this node hears no majority whose clocks agree");
+        }
+        long wallMs = elapsedMs + majorityWallOffsetMs;
+        if (Math.abs(statedMs - wallMs) > ClickRules.MAX_AHEAD_MS) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "the machines' clocks say " + Instant.ofEpochMilli(wallMs) + ", which is over 5 min from "
+                            + Instant.ofEpochMilli(statedMs) + "; if they are wrong, set them right instead");
+        }
+        leaptMs += Math.max(0, majorityWallOffsetMs - offsetMs);
+        offsetMs = majorityWallOffsetMs;
+        confirmations++;
+        window = PullWindow.CLOSED;
+        tick();
+        return status();
+    }
+
+    private synchronized void note(AttemptRows attempts) {
+        long elapsedMs = elapsedMs();
+        window = window.afterAttempt();
+        long latestMs = elapsedMs + majorityWallOffsetMs + ClickRules.MAX_AHEAD_MS;
+        while (attempts.next()) {
+            if (attempts.eventTimeMs() > latestMs) {
+                continue;
+            }
+            if (!around.local()) {
+                recent.add(attempts.eventTimeMs(), elapsedMs);
+            } else if (state == State.RUNNING && wallsAgree) {
+                pull(attempts.eventTimeMs(), elapsedMs);
+            }
+        }
+    }
+
+    private void pull(long toMs, long elapsedMs) {
+        long byMs = Math.min(toMs - elapsedMs, majorityWallOffsetMs) - offsetMs;
+        if (byMs > 0) {
+            offsetMs += byMs;
+            leaptMs += byMs;
+        }
+    }
+
+    private void adjust(long elapsedMs) {
+        List<ClockReading> heard = everyone(elapsedMs);
+        watchWallClocks(heard, elapsedMs);
+        slew(elapsedMs);
+        if (state != State.RUNNING) {
+            start(heard, elapsedMs);
+        }
+        if (state == State.RUNNING) {
+            heard.stream()
+                    .filter(peer -> peer.state() == State.RUNNING && peer.confirmations() > confirmations)
+                    .findFirst()
+                    .ifPresent(peer -> adopt(peer, elapsedMs));
+            follow(elapsedMs);
+        }
+    }
+
+    private void watchWallClocks(List<ClockReading> heard, long elapsedMs) {
+        long wallMs = reachedByMost(heard.stream().mapToLong(ClockReading::wallMs));
+        majorityWallOffsetMs = wallMs - elapsedMs;
+        long agreeing = heard.stream()
+                .filter(node -> Math.abs(node.wallMs() - wallMs) <= TOLERANCE_MS)
+                .count();
+        wallsAgreeSinceMs = wallsAgree ? wallsAgreeSinceMs : elapsedMs;
+        wallsAgree = agreeing > heard.size() / 2 && agreeing >= around.quorum().getAsInt();
+        if (Math.abs(majorityWallOffsetMs - steadyWallOffsetMs) > TOLERANCE_MS) {
+            steadyWallOffsetMs = majorityWallOffsetMs;
+            steadySinceMs = elapsedMs;
+            recent.clear();
+        }
+    }
+
+    private void slew(long elapsedMs) {
+        long mostMs = (elapsedMs - slewedAtMs) / SLEW_EVERY_MS;
+        slewedAtMs += mostMs * SLEW_EVERY_MS;
+        window = window.after(mostMs * SLEW_EVERY_MS);
+        steadyWallOffsetMs += Math.clamp(majorityWallOffsetMs - steadyWallOffsetMs, -mostMs, mostMs);
+        if (state == State.RUNNING) {
+            offsetMs += Math.clamp(majorityWallOffsetMs - offsetMs, -mostMs, mostMs);
+        }
+    }
+
+    /** Joins a node whose clock has kept running. If there is none, the cluster has had a full stop. */
+    private void start(List<ClockReading> heard, long elapsedMs) {
+        for (ClockReading peer : heard) {
+            boolean missedSomeTime = state == State.STOPPED
+                    && peer.confirmations() <= confirmations
+                    && peer.timeMs() < elapsedMs + offsetMs - TOLERANCE_MS;
+            if (peer.state() == State.RUNNING && !missedSomeTime) {
+                adopt(peer, elapsedMs);
+                return;
+            }
+        }
+        int members = around.members().getAsInt();
+        if (!wallsAgree || (heard.size() < members && elapsedMs - wallsAgreeSinceMs < AWAIT_OTHERS_MS)) {
+            return;
+        }
+        confirmations =
+                heard.stream().mapToLong(ClockReading::confirmations).max().orElseThrow();
+        List<ClockReading> stopped = heard.stream()
+                .filter(node -> node.state() != State.UNSET && node.confirmations() == confirmations)
+                .toList();
+        if (!stopped.isEmpty()) {
+            resume(stopped, elapsedMs);
+        } else if (heard.size() > members / 2) {
+            offsetMs = majorityWallOffsetMs;
+            state = State.RUNNING;
+        }
+    }
+
+    private void resume(List<ClockReading> stopped, long elapsedMs) {
+        long stoodMs = agreedTimeMs(stopped, elapsedMs);
+        long wallMs = elapsedMs + majorityWallOffsetMs;
+        long timeMs = wallMs - stoodMs <= SHORT_STOP_MS + SAVE_EVERY_MS ? Math.max(stoodMs, wallMs) : stoodMs;
+        offsetMs = timeMs - elapsedMs;
+        stopped.forEach(node -> leaptMs = Math.max(leaptMs, node.leaptMs()));
+        // After a short stop too: machines may boot with the time at which they stopped, and be set right later.
+        window = PullWindow.openedAt(timeMs);
+        state = State.RUNNING;
+    }
+
+    private void adopt(ClockReading peer, long elapsedMs) {
+        offsetMs = peer.timeMs() - elapsedMs;
+        confirmations = peer.confirmations();
+        window = peer.window();
+        state = State.RUNNING;
+    }
+
+    private void follow(long elapsedMs) {
+        List<ClockReading> running = everyone(elapsedMs).stream()
+                .filter(node -> node.state() == State.RUNNING && node.confirmations() == confirmations)
+                .toList();
+        for (ClockReading node : running) {
+            window = window.merge(node.window());
+            leaptMs = Math.max(leaptMs, node.leaptMs());
+        }
+        long agreedOffsetMs = agreedTimeMs(running, elapsedMs) - elapsedMs;
+        if (Math.abs(agreedOffsetMs - offsetMs) > DEAD_BAND_MS) {
+            offsetMs = agreedOffsetMs;
+        }
+    }
+
+    /**
+     * The latest of the nodes' times, because a suspended machine misses time, and a pull begins on one node. Past the
+     * majority's wall clock one node's word is not enough.
+     */
+    private long agreedTimeMs(List<ClockReading> nodes, long elapsedMs) {
+        long latestMs = nodes.stream().mapToLong(ClockReading::timeMs).max().orElseThrow();
+        return Math.max(
+                reachedByMost(nodes.stream().mapToLong(ClockReading::timeMs)),
+                Math.min(latestMs, elapsedMs + majorityWallOffsetMs));
+    }
+
+    private static long reachedByMost(LongStream timesMs) {
+        long[] sorted = timesMs.sorted().toArray();
+        return sorted[(sorted.length - 1) / 2];
+    }
+
+    private List<ClockReading> everyone(long elapsedMs) {
+        ClockReading own = reading(elapsedMs);
+        List<ClockReading> readings = peers.now(elapsedMs, own.timeMs());
+        readings.add(own);
+        return readings;
+    }
+
+    private ClockReading reading(long elapsedMs) {
+        return new ClockReading(
+                around.wallMs().getAsLong(), elapsedMs + offsetMs, state, confirmations, leaptMs, window);
+    }
+
+    private long elapsedMs() {
+        return around.elapsedMs().getAsLong();
+    }
+}

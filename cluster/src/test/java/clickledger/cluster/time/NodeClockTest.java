@@ -1,0 +1,236 @@
+package clickledger.cluster.time;
+
+import static clickledger.cluster.time.Clocks.DAY;
+import static clickledger.cluster.time.Clocks.HOUR;
+import static clickledger.cluster.time.Clocks.MINUTE;
+import static clickledger.cluster.time.Clocks.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.cluster.time.Clocks.Answer;
+import clickledger.cluster.time.Clocks.Box;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripts of what may happen to the machines' clocks. {@link PullTest} has those in which senders matter. */
+class NodeClockTest {
+    private Clocks clocks = Clocks.running(3, false);
+
+    @Test
+    void aNewClusterTakesTheMajoritysWallClockAndNoNodeStartsAlone() {
+        clocks = new Clocks(3, false);
+        clocks.box(1).wallErrorMs = 25 * HOUR;
+        clocks.box(1).start();
+        clocks.box(2).start();
+        clocks.run(MINUTE);
+        assertThat(clocks.box(1).clock.status().nowMs()).isNull();
+        assertThat(clocks.box(2).nowMs()).isEmpty();
+
+        clocks.box(3).start();
+        clocks.run(SECOND);
+        assertThat(clocks.box(1).nowMs()).isEmpty();
+        clocks.box(1).wallErrorMs = 0;
+        assertOffBy(0);
+    }
+
+    @Test
+    void aLeaderNeedsAMajorityWithinTwoSecondsAndNoticesItsOwnStepAtOnce() {
+        clocks.box(2).wallErrorMs = 2001;
+        clocks.box(3).wallErrorMs = -2000;
+        clocks.run(SECOND);
+        assertThat(clocks.box(1).nowMs()).isPresent();
+        assertThat(clocks.box(2).nowMs()).isEmpty();
+        assertThat(clocks.box(1).clock.trustedNowMs(List.of(1, 2, 3, 4, 5))).isEmpty();
+
+        for (long stepMs : new long[] {DAY, -DAY}) {
+            clocks.box(1).wallErrorMs = stepMs;
+            assertThat(clocks.box(1).nowMs()).isEmpty();
+        }
+    }
+
+    @Test
+    void oldAndSlowReadingsDoNotCount() {
+        clocks.trueMs += 16 * SECOND;
+        assertThat(clocks.box(1).nowMs()).isEmpty();
+        clocks.delayMs = 2500;
+        clocks.run(SECOND);
+        assertThat(clocks.box(1).nowMs()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3 * DAY, -3 * DAY, 4 * MINUTE})
+    void aLeapOfAllWallClocksOnlySlewsIt(long leapMs) {
+        clocks.setAllWallErrors(leapMs);
+        clocks.run(1000 * SECOND, () -> clocks.box(1).offer(clocks.trueMs + leapMs));
+        assertThat(clocks.errorsMs()).containsOnly(Long.signum(leapMs) * SECOND);
+        assertThat(clocks.box(2).clock.status().lagMs()).isEqualTo(leapMs - Long.signum(leapMs) * SECOND);
+
+        clocks.setAllWallErrors(0);
+        clocks.run(1010 * SECOND);
+        assertThat(clocks.errorsMs()).containsOnly(0L);
+    }
+
+    @Test
+    void smallStepsDoNotAddUpEvenWithRestartsInTurn() {
+        for (int step = 1; step <= 30; step++) {
+            clocks.setAllWallErrors(step * 4 * MINUTE);
+            Box restarted = clocks.box(step % 3 + 1);
+            restarted.stop();
+            clocks.run(20 * SECOND);
+            restarted.start();
+            clocks.run(40 * SECOND);
+        }
+        assertOffBy(0);
+        assertThat(clocks.box(1).clock.status().pulls()).isFalse();
+    }
+
+    @Test
+    void aShortFullStopEndsAtTheWallClockAndALongOneWhereItBegan() {
+        clocks.outage(5 * MINUTE - SECOND);
+        clocks.run(SECOND);
+        assertOffBy(0);
+
+        clocks.outage(6 * MINUTE);
+        clocks.run(SECOND);
+        assertThat(clocks.errorsMs()).allMatch(ms -> Math.abs(ms + 6 * MINUTE) <= NodeClock.SAVE_EVERY_MS);
+    }
+
+    @Test
+    void aLeapAcrossARestartCostsOnlyTheTimeOfTheStop() {
+        clocks.run(NodeClock.SAVE_EVERY_MS);
+        clocks.setAllWallErrors(3 * DAY);
+        clocks.outage(20 * SECOND);
+        clocks.run(MINUTE);
+        assertThat(clocks.box(1).offer(clocks.trueMs)).containsExactly(Answer.ACCEPTED);
+        assertThat(clocks.errorsMs()).allMatch(ms -> ms < 0 && ms > -30 * SECOND);
+    }
+
+    @Test
+    void aNodeThatWasLongDownDoesNotTakeTheClusterBack() {
+        clocks.box(1).stop();
+        clocks.roundMs = 10 * SECOND;
+        clocks.run(2 * HOUR);
+        clocks.roundMs = 500;
+        clocks.outage(MINUTE);
+        clocks.box(3).stop();
+        clocks.run(3 * SECOND);
+        assertOffBy(0);
+    }
+
+    @Test
+    void oneSurvivorKeepsTheTimeThroughTheOthersOutage() {
+        clocks.box(1).stop();
+        clocks.box(2).stop();
+        clocks.run(HOUR);
+        clocks.box(1).start();
+        clocks.run(SECOND);
+        assertOffBy(0);
+    }
+
+    @Test
+    void machinesThatWereSuspendedCatchUpFromOneThatWasNot() {
+        clocks.box(1).monotonicErrorMs -= HOUR;
+        clocks.box(2).monotonicErrorMs -= HOUR;
+        clocks.trueMs += HOUR;
+        clocks.run(SECOND);
+        assertOffBy(0);
+    }
+
+    @Test
+    void oneMonotonicClockThatLeapsIsOutvoted() {
+        clocks.box(1).monotonicErrorMs += 3 * DAY;
+        assertThat(clocks.box(1).nowMs()).isEmpty();
+        clocks.run(SECOND);
+        assertOffBy(0);
+    }
+
+    @Test
+    void lopsidedDelaysDoNotMakeALaggingClusterRunFast() {
+        clocks.setAllWallErrors(3 * DAY);
+        clocks.delayMs = 1900;
+        clocks.run(1000 * SECOND);
+        assertOffBy(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3 * DAY, -HOUR})
+    void anOperatorConfirmsALeapForGood(long leapMs) {
+        clocks.box(3).stop();
+        clocks.setAllWallErrors(leapMs);
+        clocks.run(SECOND);
+        assertThatThrownBy(() -> clocks.box(1).clock.confirm(clocks.trueMs)).hasMessageContaining("over 5 min");
+
+        clocks.box(1).clock.confirm(clocks.trueMs + leapMs - MINUTE);
+        clocks.run(SECOND);
+        assertOffBy(leapMs);
+
+        clocks.outage(SECOND);
+        clocks.box(1).stop();
+        clocks.run(3 * SECOND);
+        assertOffBy(leapMs);
+        assertThat(clocks.box(3).clock.status().leaptMs() / MINUTE)
+                .isBetween(Math.max(0, leapMs) / MINUTE - 1, Math.max(0, leapMs) / MINUTE);
+    }
+
+    @Test
+    void aNodeInAMinorityConfirmsNothing() {
+        clocks.box(1).cutOff = true;
+        clocks.box(1).wallErrorMs = DAY;
+        clocks.run(MINUTE);
+        assertThatThrownBy(() -> clocks.box(1).clock.confirm(clocks.trueMs + DAY))
+                .hasMessageContaining("no majority");
+    }
+
+    @Test
+    void noMixOfFaultsStampsTheFutureAndAConfirmationAlwaysMends() {
+        LongStream.range(0, 200).forEach(seed -> {
+            SplittableRandom random = new SplittableRandom(seed);
+            clocks = Clocks.running(3 + 2 * random.nextInt(2), false);
+            long startMs = clocks.trueMs;
+            for (int step = 0; step < 20; step++) {
+                misbehave(random);
+                clocks.run(random.nextLong(500, 20 * SECOND), () -> assertThat(clocks.boxes)
+                        .as("seed %d", seed)
+                        .allMatch(box -> box.nowMs().orElse(0) <= clocks.trueMs + slewedAtMostMs(startMs)));
+            }
+            clocks.setAllWallErrors(0);
+            clocks.boxes.forEach(box -> box.cutOff = false);
+            clocks.boxes.stream().filter(box -> box.clock == null).forEach(Box::start);
+            clocks.run(3 * SECOND);
+            assertOffBy(clocks.box(1).errorMs());
+            clocks.box(1).clock.confirm(clocks.trueMs);
+            clocks.run(SECOND);
+            assertOffBy(0);
+        });
+    }
+
+    private long slewedAtMostMs(long sinceMs) {
+        return SECOND + (clocks.trueMs - sinceMs) / 1000;
+    }
+
+    private void misbehave(SplittableRandom random) {
+        Box box = clocks.box(1 + random.nextInt(clocks.boxes.size()));
+        long errorMs = random.nextLong(-1, 2) * 3 * DAY;
+        switch (random.nextInt(7)) {
+            case 0 -> box.stop();
+            case 1 -> box.start();
+            case 2 -> box.cutOff = !box.cutOff;
+            case 3 -> box.wallErrorMs = errorMs;
+            case 4 -> clocks.setAllWallErrors(errorMs);
+            case 5 -> clocks.outage(random.nextLong(10 * MINUTE));
+            default -> {
+                long suspendedMs = random.nextLong(HOUR);
+                box.monotonicErrorMs -= suspendedMs;
+                clocks.trueMs += suspendedMs;
+            }
+        }
+    }
+
+    private void assertOffBy(long errorMs) {
+        assertThat(clocks.errorsMs()).allMatch(ms -> Math.abs(ms - errorMs) <= NodeClock.TOLERANCE_MS);
+    }
+}

@@ -1,0 +1,230 @@
+package clickledger.cluster.time;
+
+import static clickledger.cluster.time.Clocks.DAY;
+import static clickledger.cluster.time.Clocks.HOUR;
+import static clickledger.cluster.time.Clocks.MINUTE;
+import static clickledger.cluster.time.Clocks.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.time.Clocks.Answer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** How traffic ends the lag after a full stop, and how it doesn't. No operator acts in any of these. */
+class PullTest {
+    private static final long ROUND_MS = 12 * SECOND;
+
+    enum Senders {
+        BUSY,
+        /** Sends nothing newer while its oldest click gets {@code retry}. */
+        OLDEST_FIRST,
+        SPARSE,
+        ONE_IS_SLOW,
+        ONE_PHONE_IN_50_IS_A_DAY_AHEAD
+    }
+
+    private Clocks clocks = Clocks.running(3, false);
+    private final ArrayDeque<Long> unsent = new ArrayDeque<>();
+    private long senderErrorMs;
+    private long rejected;
+    private long farthestAheadMs;
+
+    /** Waiting until all senders agree with the wall clock would stall with the second, third and fourth kind. */
+    @ParameterizedTest
+    @EnumSource
+    void aTrueOutageEndsByItself(Senders senders) {
+        stopWhileClicksGather(10 * HOUR, senders);
+
+        run(14 * MINUTE, senders);
+        assertThat(clocks.box(2).errorMs()).isLessThan(-9 * HOUR);
+        run(2 * HOUR, senders);
+
+        assertIsRightAgain();
+        assertThat(rejected).isZero();
+        assertThat(farthestAheadMs).isLessThanOrEqualTo(0);
+    }
+
+    @Test
+    void phonesWithAWrongDateDoNotPullAClusterWhoseClocksAreWrongToo() {
+        clocks.outage(HOUR);
+        clocks.setAllWallErrors(3 * DAY);
+        SplittableRandom random = new SplittableRandom(1);
+        // Their clicks also come in whole requests, which would fill any list of the last 50 attempts.
+        clocks.run(20 * MINUTE, () -> {
+            clocks.box(1).offer(times(200, _ -> clocks.trueMs + (random.nextInt(50) == 0 ? DAY : 0)));
+            if (random.nextInt(40) == 0) {
+                clocks.box(1).offer(times(50, _ -> clocks.trueMs + DAY));
+            }
+        });
+        assertThat(clocks.errorsMs()).allMatch(ms -> Math.abs(ms) <= SECOND);
+    }
+
+    @Test
+    void sendersThatShareALeapPullOnlyAfterFifteenMinutes() {
+        clocks.outage(MINUTE);
+        clocks.setAllWallErrors(3 * DAY);
+        senderErrorMs = 3 * DAY;
+        run(14 * MINUTE, Senders.BUSY);
+        assertThat(farthestAheadMs).isLessThanOrEqualTo(0);
+
+        run(2 * MINUTE, Senders.BUSY);
+        assertThat(farthestAheadMs).isBetween(3 * DAY - 5 * MINUTE, 3 * DAY);
+        assertThat(clocks.box(3).clock.status().leaptMs()).isBetween(3 * DAY - 5 * MINUTE, 3 * DAY + 2 * MINUTE);
+    }
+
+    @Test
+    void pullingEndsADayAfterTheFirstAttemptOnEveryNode() {
+        clocks.outage(HOUR);
+        clocks.roundMs = ROUND_MS;
+        clocks.run(2 * DAY);
+        assertThat(clocks.box(2).clock.status().pulls()).isTrue();
+
+        run(23 * HOUR, Senders.SPARSE);
+        clocks.box(2).start();
+        run(30 * MINUTE, Senders.SPARSE);
+        assertThat(clocks.box(2).clock.status().pulls()).isTrue();
+        run(HOUR, Senders.SPARSE);
+        assertThat(clocks.boxes).noneMatch(box -> box.clock.status().pulls());
+
+        clocks.setAllWallErrors(3 * DAY);
+        senderErrorMs = 3 * DAY;
+        run(HOUR, Senders.BUSY);
+        assertThat(farthestAheadMs).isLessThan(5 * SECOND);
+    }
+
+    @Test
+    void onALocalClusterTheFirstClickIsEnoughAfterAStopOrASleep() {
+        clocks = Clocks.running(3, true);
+        clocks.outage(9 * HOUR);
+        clocks.run(SECOND);
+        assertThat(clocks.box(1).offer(clocks.trueMs - 20 * HOUR, clocks.trueMs, clocks.trueMs + HOUR))
+                .containsExactly(Answer.ACCEPTED, Answer.ACCEPTED, Answer.REJECTED);
+
+        clocks.boxes.forEach(box -> box.monotonicErrorMs -= 9 * HOUR);
+        clocks.trueMs += 9 * HOUR;
+        clocks.run(SECOND);
+        assertThat(clocks.box(2).offer(clocks.trueMs + MINUTE)).containsExactly(Answer.ACCEPTED);
+        clocks.run(SECOND);
+        assertThat(clocks.errorsMs()).containsOnly(0L);
+    }
+
+    /** Every kind of outage and leap, with senders that share the leap and senders that don't. */
+    @ParameterizedTest
+    @EnumSource
+    void noLeapStallsAndOnlyALongSharedOneAfterAStopReachesTheFuture(Senders senders) {
+        List<LongUnaryOperator> leaps = List.of(_ -> 3 * DAY, _ -> -3 * DAY, minute -> 4 * MINUTE * (minute + 1));
+        for (long outageMs : new long[] {0, MINUTE, HOUR, 3 * DAY}) {
+            for (LongUnaryOperator leap : leaps) {
+                for (int minutes : new int[] {2, 10, 120}) {
+                    for (long afterMs : new long[] {0, 14 * MINUTE}) {
+                        check(senders, outageMs, leap, minutes, afterMs, false);
+                        check(senders, outageMs, leap, minutes, afterMs, true);
+                    }
+                }
+            }
+        }
+    }
+
+    private void check(
+            Senders senders, long outageMs, LongUnaryOperator leap, int minutes, long afterMs, boolean shared) {
+        clocks = Clocks.running(3, false);
+        unsent.clear();
+        farthestAheadMs = 0;
+        if (outageMs > 0) {
+            stopWhileClicksGather(outageMs, senders);
+        }
+        run(afterMs, senders);
+        for (int minute = 0; minute < minutes; minute++) {
+            clocks.setAllWallErrors(leap.applyAsLong(minute));
+            senderErrorMs = shared ? leap.applyAsLong(minute) : 0;
+            run(MINUTE, senders);
+        }
+        clocks.setAllWallErrors(0);
+        senderErrorMs = 0;
+        run(2 * HOUR, senders);
+
+        if (!(shared && outageMs > 0 && minutes > 15 && leap.applyAsLong(0) == 3 * DAY)) {
+            String story = "outage %d ms, leap %d ms for %d min after %d ms, shared %b"
+                    .formatted(outageMs, leap.applyAsLong(0), minutes, afterMs, shared);
+            assertThat(farthestAheadMs).as(story).isLessThanOrEqualTo(NodeClock.SHORT_STOP_MS);
+            assertThat(clocks.errorsMs()).as(story).allMatch(ms -> ms >= -MINUTE);
+            assertThat(unsent).as(story).isEmpty();
+        }
+    }
+
+    private void assertIsRightAgain() {
+        assertThat(clocks.errorsMs()).allMatch(ms -> ms >= -MINUTE);
+        assertThat(unsent).isEmpty();
+    }
+
+    private void stopWhileClicksGather(long forMs, Senders senders) {
+        long gapMs = senders == Senders.SPARSE ? 10 * MINUTE : MINUTE;
+        // Only a sender that keeps its order needs its whole backlog played.
+        long fromMs = senders == Senders.OLDEST_FIRST ? 0 : Math.max(0, forMs - 100 * gapMs);
+        for (long atMs = fromMs; atMs < forMs; atMs += gapMs) {
+            unsent.add(clocks.trueMs + atMs);
+        }
+        clocks.outage(forMs);
+    }
+
+    private void run(long forMs, Senders senders) {
+        clocks.roundMs = ROUND_MS;
+        clocks.run(forMs, () -> {
+            send(senders);
+            farthestAheadMs = Math.max(farthestAheadMs, clocks.box(1).nowMs().orElse(0) - clocks.trueMs);
+        });
+    }
+
+    private void send(Senders senders) {
+        long nowMs = clocks.trueMs + senderErrorMs;
+        if (clocks.trueMs % (senders == Senders.SPARSE ? 10 * MINUTE : MINUTE) < ROUND_MS) {
+            unsent.add(nowMs);
+        }
+        switch (senders) {
+            case OLDEST_FIRST -> sendOldestFirst();
+            case ONE_IS_SLOW -> sendAll(nowMs - 10 * MINUTE);
+            case ONE_PHONE_IN_50_IS_A_DAY_AHEAD -> sendAll(times(50, i -> i == 0 ? nowMs + DAY : nowMs));
+            default -> sendAll();
+        }
+    }
+
+    /** It repeats a refused click once a second, and the leader's node has its rounds meanwhile. */
+    private void sendOldestFirst() {
+        for (long tries = ROUND_MS / SECOND; tries > 0 && !unsent.isEmpty(); ) {
+            Answer answer = clocks.box(1).offer(unsent.getFirst()).getFirst();
+            if (answer == Answer.RETRY) {
+                tries--;
+                clocks.box(1).clock.tick();
+            } else {
+                unsent.removeFirst();
+                rejected += answer == Answer.REJECTED ? 1 : 0;
+            }
+        }
+    }
+
+    /** The {@code others} are sent once. */
+    private void sendAll(long... others) {
+        long[] timesMs = LongStream.concat(unsent.stream().mapToLong(Long::longValue), Arrays.stream(others))
+                .toArray();
+        int own = unsent.size();
+        unsent.clear();
+        List<Answer> answers = timesMs.length == 0 ? List.of() : clocks.box(1).offer(timesMs);
+        for (int i = 0; i < own; i++) {
+            rejected += answers.get(i) == Answer.REJECTED ? 1 : 0;
+            if (answers.get(i) == Answer.RETRY) {
+                unsent.add(timesMs[i]);
+            }
+        }
+    }
+
+    private static long[] times(int count, LongUnaryOperator ofIndex) {
+        return LongStream.range(0, count).map(ofIndex).toArray();
+    }
+}
