@@ -1,5 +1,6 @@
 package clickledger.cli;
 
+import java.nio.file.Path;
 import clickledger.cli.audit.ExportCommand;
 import clickledger.cli.audit.VerifyCommand;
 import clickledger.cli.backup.BackupCommand;
@@ -78,6 +79,7 @@ public final class Main {
         ServiceLoader.load(Subcommand.class).forEach(root::addSubcommand);
         return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .registerConverter(Path.class, Main::localPath)
                 .setParameterExceptionHandler((wrong, _) -> {
                     CommandLine command = wrong.getCommandLine();
                     String help = command.getCommandSpec().qualifiedName() + " --help";
@@ -88,6 +90,15 @@ public final class Main {
                     command.getErr().println("clickledger: " + describe(Refusal.unwrap(failure)));
                     return CommandLine.ExitCode.SOFTWARE;
                 });
+    }
+
+    /** As a path, {@code s3://bucket} would quietly be a folder named {@code s3:}. */
+    private static Path localPath(String text) {
+        if (text.matches("(?s)\\p{Alpha}[\\p{Alnum}+.-]*://.*")) {
+            throw new CommandLine.TypeConversionException(
+                    "'" + text + "' is a URL; give a file or folder on this machine, which may be a mount");
+        }
+        return Path.of(text);
     }
 
     private static String describe(Throwable failure) {

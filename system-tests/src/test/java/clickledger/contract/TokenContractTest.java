@@ -1,5 +1,6 @@
 package clickledger.contract;
 
+import clickledger.cli.local.Launch;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.row;
 import static clickledger.contract.Api.rows;
@@ -71,6 +72,30 @@ class TokenContractTest {
                     .contains("POST /v1/tokens by admin answered 200: name acme, role advertiser 17")
                     .contains("DELETE /v1/tokens/{name} by admin answered 200: name edge")
                     .doesNotContain(edge, analyst, acme, cluster.local().token());
+        }
+    }
+
+    @Test
+    void theAdminTokenStaysRevokedOnNodesThatComeLaterOrStartAlone(@TempDir Path keys) throws IOException {
+        try (ManualCluster cluster = new ManualCluster(directory, "2027-01-05T12:00:00Z", Map.of("shards", "1"))) {
+            assertThat(token(1, "revoke", "admin")).contains("admin is the last operator token");
+            String operator = token(0, "create", "ops", "--role", "operator");
+            String file = Files.writeString(keys.resolve("ops"), operator).toString();
+            token(0, "revoke", "admin");
+            assertThat(token(1, "list")).contains("unknown or revoked");
+            assertThat(token(1, "revoke", "ops", "--token-file", file)).contains("ops is the last operator token");
+
+            Command.run(directory, "nodes", "add", "--token-file", file).succeeded();
+            eventually().until(() -> cluster.node(4).as(operator).get("/v1/whoami").status() == 200);
+            assertThat(cluster.node(4).get("/v1/whoami").status()).isEqualTo(401);
+
+            cluster.local().kill();
+            cluster.local().node(1).start(Launch.PLAIN);
+            assertThat(eventually()
+                            .ignoreExceptions()
+                            .until(() -> cluster.node(1).get("/v1/whoami").status(), status -> status > 0))
+                    .isEqualTo(401);
+            assertThat(everythingWritten()).contains("GET /v1/whoami by the revoked token admin answered 401");
         }
     }
 

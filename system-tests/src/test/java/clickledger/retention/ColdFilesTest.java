@@ -72,8 +72,8 @@ class ColdFilesTest {
     @Test
     void oldArchiveAndLedgerFilesMoveAndRecentOnesStay() {
         eventually(() ->
-                assertThat(files(folder.resolve("cold/node-1/ledger-0"), "*")).isNotEmpty());
-        assertThat(files(folder.resolve("cold/node-1/click-0"), "*")).hasSize(1);
+                assertThat(files(cold("node-1/ledger-0"), "*")).isNotEmpty());
+        assertThat(files(cold("node-1/click-0"), "*")).hasSize(1);
         eventually(() -> assertThat(files(clickFiles(cluster.config(1)), "attempts-*"))
                 .filteredOn(file -> Files.isRegularFile(file, NOFOLLOW_LINKS))
                 .hasSize(1));
@@ -120,13 +120,17 @@ class ColdFilesTest {
         NodeConfig config = cluster.config(3);
         cluster.stop(3);
         FileUtils.deleteFully(config.dataDir());
-        FileUtils.deleteFully(folder.resolve("cold/node-3"));
+        FileUtils.deleteFully(cold("node-3"));
 
         cluster.start(3);
 
         eventually(() -> assertThat(oldArchiveFile(config))
                 .isSymbolicLink()
                 .hasSameBinaryContentAs(oldArchiveFile(cluster.config(1))));
+    }
+
+    private static Path cold(String path) {
+        return folder.resolve("cold").resolve(cluster.config(1).spec().clusterId()).resolve(path);
     }
 
     private static Path clickFiles(NodeConfig config) {

@@ -68,6 +68,10 @@ public final class LocalCluster {
         if (exists(directory)) {
             throw new ConfigException(directory + " holds a cluster already");
         }
+        if (Files.isDirectory(directory) && !new LocalCluster(directory).nodes().isEmpty()) {
+            throw new ConfigException(directory + " holds nodes' folders but no " + Founding.ADMIN_TOKEN_FILE
+                    + "; put that back, or choose another folder");
+        }
         if (nodes < 1 || port < 1 || LocalPorts.peerPort(port, nodes) > 0xFFFF) {
             throw new ConfigException("cannot place " + nodes + " nodes from port " + port);
         }

@@ -1,5 +1,6 @@
 package clickledger.cli.members;
 
+import clickledger.server.admin.auth.SeenTokens;
 import static clickledger.cli.members.NodeProgress.text;
 
 import clickledger.cli.api.ClusterOptions;
@@ -58,6 +59,7 @@ final class Enlisting {
                 NodeProgress.PATH, Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
         LocalNode node = cluster.addNode(idAt(nodes, planned.url()), slot, machine.settings);
         RosterCopy.write(node.configDir(), addresses(nodes));
+        SeenTokens.forget(node.configDir());
         node.start(Launch.PLAIN);
     }
 
@@ -111,6 +113,7 @@ final class Enlisting {
         AdminFolder admin = new AdminFolder(directory);
         admin.writeNode(id, address, out, machine.settings);
         RosterCopy.write(out, addresses(nodes));
+        SeenTokens.forget(out);
         admin.writeUrls(addresses(nodes).members());
         common.output.progress(
                 "node %d: move %s to %s, and run: clickledger node --config DIR", id, out, address.host());

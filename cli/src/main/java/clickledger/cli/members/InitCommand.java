@@ -1,5 +1,6 @@
 package clickledger.cli.members;
 
+import java.util.Map;
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.CreationOptions;
 import clickledger.cli.node.Founding;
@@ -70,7 +71,7 @@ public final class InitCommand implements Callable<Integer> {
         for (Member member : members) {
             NodeAddress address = nodes.get(member.id() - 1);
             Path configDir = out.resolve("node-" + member.id());
-            admin.writeNode(member.id(), address, configDir, founding.nodeSettings());
+            admin.writeNode(member.id(), address, configDir, Map.of());
             report.printf("%s: move it to %s, and run: %s%n", configDir, address.host(), firstStart());
         }
         report.printf("%s: the admin token and the certificate authority. Keep it off the nodes.%n", admin.directory());

@@ -1,5 +1,8 @@
 package clickledger.cli.node;
 
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.config.Settings;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.cluster.config.ClusterDefinition;
@@ -13,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** What an operator keeps of a cluster: its definition, admin token, certificate authority and URLs. */
+/** What an operator keeps of a cluster: its definition, node settings, admin token, certificate authority and URLs. */
 public record AdminFolder(Path directory) {
     private static final String URLS_FILE = "urls";
 
@@ -26,6 +29,7 @@ public record AdminFolder(Path directory) {
         Durable.createDirectories(directory);
         founding.writeAdminToken(directory);
         definition.write(directory);
+        founding.settings().write(directory.resolve(NodeConfig.SETTINGS_FILE));
         CertificateAuthority.create(directory, definition.spec().clusterId());
         AdminFolder admin = new AdminFolder(directory);
         admin.writeUrls(definition.founders());
@@ -41,10 +45,14 @@ public record AdminFolder(Path directory) {
         Durable.replace(directory.resolve(URLS_FILE), urls.getBytes(UTF_8));
     }
 
-    /** Writes a node's configuration folder, with a new key and certificate. */
+    /** Writes a node's configuration folder, with a new key and certificate. The settings add to those of all nodes. */
     public void writeNode(int id, NodeAddress address, Path configDir, Map<String, String> settings)
             throws IOException {
-        NodeConfig.create(configDir, ClusterDefinition.read(directory), id, address.defaults(), settings);
+        Path file = directory.resolve(NodeConfig.SETTINGS_FILE);
+        Map<String, String> texts =
+                new HashMap<>(Files.exists(file) ? Settings.read(file).texts(Setting.OF_NODE) : Map.of());
+        texts.putAll(settings);
+        NodeConfig.create(configDir, ClusterDefinition.read(directory), id, address.defaults(), texts);
         certify(configDir, address.host());
     }
 

@@ -25,21 +25,11 @@ import java.util.stream.Collectors;
 public record NodeConfig(Path configDir, ClusterDefinition definition, Settings settings) {
     private static final long MIN_HEAP_BYTES = 256L << 20;
     private static final long MAX_HEAP_BYTES = 4L << 30;
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
-    private static final String SETTINGS_FILE = "node.properties";
+    public static final String SETTINGS_FILE = "node.properties";
 
     public static NodeConfig read(Path configDir) throws IOException {
         ClusterDefinition definition = ClusterDefinition.read(configDir);
-        Properties properties = new Properties();
-        Path file = configDir.resolve(SETTINGS_FILE);
-        try {
-            properties.load(new StringReader(Files.readString(file).replace(BYTE_ORDER_MARK, "")));
-        } catch (CharacterCodingException _) {
-            throw new ConfigException(file + " is not UTF-8 text");
-        }
-        Map<String, String> texts = properties.stringPropertyNames().stream()
-                .collect(Collectors.toMap(name -> name, name -> properties.getProperty(name, "")));
-        return new NodeConfig(configDir, definition, new Settings(texts, Setting.OF_NODE));
+        return new NodeConfig(configDir, definition, Settings.read(configDir.resolve(SETTINGS_FILE)));
     }
 
     /** Writes a new node's configuration. What the operator has {@code given} wins over {@code defaults}. */
@@ -63,10 +53,7 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
     public void write() throws IOException {
         Durable.createDirectories(configDir);
         Files.setPosixFilePermissions(configDir, PosixFilePermissions.fromString("rwx------"));
-        String text = settings.texts(Setting.OF_NODE).entrySet().stream()
-                .map(setting -> setting.getKey() + "=" + setting.getValue().replace("\\", "\\\\") + "\n")
-                .collect(Collectors.joining());
-        Durable.replace(configDir.resolve(SETTINGS_FILE), text.getBytes(StandardCharsets.UTF_8));
+        settings.write(configDir.resolve(SETTINGS_FILE));
         definition.write(configDir);
     }
 
@@ -117,13 +104,6 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
             }
         }
         return Setting.OF_NODE.stream().anyMatch(setting -> setting.name().equals(name) && settings.has(setting, text));
-    }
-
-    /** Empty, and so the hash of no token, once it is revoked. */
-    public byte[] adminTokenSha256() {
-        return settings.get(Setting.ADMIN_TOKEN) == Setting.Validity.VALID
-                ? definition.adminTokenSha256()
-                : new byte[0];
     }
 
     public long heapBytes() {

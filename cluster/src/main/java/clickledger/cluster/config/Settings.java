@@ -1,5 +1,13 @@
 package clickledger.cluster.config;
 
+import java.util.Properties;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
+import java.nio.charset.CharacterCodingException;
+import java.io.StringReader;
+import java.io.IOException;
+import clickledger.storage.disk.Durable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +17,8 @@ import java.util.stream.Collectors;
 
 /** Values of settings, all checked on construction. */
 public final class Settings {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
     private final SortedMap<String, String> texts;
 
     /** Fails with a {@link ConfigException} on a name that is not among {@code allowed}, or a wrong value. */
@@ -20,6 +30,27 @@ public final class Settings {
                 .orElseThrow(() -> new ConfigException("unknown setting " + name + "; the settings here are "
                         + allowed.stream().map(Setting::name).collect(Collectors.joining(", "))))
                 .parse(text));
+    }
+
+    /** Reads a node's settings. */
+    public static Settings read(Path file) throws IOException {
+        Properties properties = new Properties();
+        try {
+            properties.load(new StringReader(Files.readString(file).replace(BYTE_ORDER_MARK, "")));
+        } catch (CharacterCodingException _) {
+            throw new ConfigException(file + " is not UTF-8 text");
+        }
+        Map<String, String> texts = properties.stringPropertyNames().stream()
+                .collect(Collectors.toMap(name -> name, name -> properties.getProperty(name, "")));
+        return new Settings(texts, Setting.OF_NODE);
+    }
+
+    /** Writes those that belong to a node. */
+    public void write(Path file) throws IOException {
+        String text = texts(Setting.OF_NODE).entrySet().stream()
+                .map(setting -> setting.getKey() + "=" + setting.getValue().replace("\\", "\\\\") + "\n")
+                .collect(Collectors.joining());
+        Durable.replace(file, text.getBytes(StandardCharsets.UTF_8));
     }
 
     /** The value or the default; nothing if the setting has neither. */

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.storage.disk.ColdFolder;
 import clickledger.cluster.identity.Mark;
 import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.identity.PeerId;
@@ -179,7 +180,7 @@ final class Recovery {
         Deque<FileRef> unchecked = new ArrayDeque<>(manifest == null ? List.of() : manifest.files());
         for (FileRef file = unchecked.poll(); file != null; file = unchecked.poll()) {
             boolean readThrough =
-                    suspects.remove(file.name()) || readAll || file.name().endsWith(CheckpointPart.SUFFIX);
+                    suspects.remove(file.name()) || readAll || ColdFolder.isUnvouched(folder.files().resolve(file.name())) || file.name().endsWith(CheckpointPart.SUFFIX);
             boolean sound = readThrough ? folder.holdsIntact(file, pace) : folder.hasSizeOf(file);
             if (!sound) {
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());

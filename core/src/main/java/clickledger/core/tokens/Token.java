@@ -17,6 +17,9 @@ public record Token(
         Act created,
         @Nullable Act revoked) {
 
+    /** The name of the token that creation made. The table has it only once it is revoked. */
+    public static final String ADMIN = "admin";
+
     /** When something was done to a token, and with which other token. */
     public record Act(long atMs, String by) {}
 

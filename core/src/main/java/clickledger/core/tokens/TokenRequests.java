@@ -12,8 +12,12 @@ public final class TokenRequests {
     public record Create(String name, Role role, @Nullable Long advertiserId, String sha256, String by)
             implements Request<Token> {}
 
-    /** Fails with {@code NOT_FOUND} if no token has the name. */
-    public record Revoke(String name, String by) implements Request<Token> {}
+    /**
+     * Fails with {@code NOT_FOUND} if no token has the name, and with {@code CONFLICT} for the last operator's.
+     *
+     * @param adminSha256 of this cluster's admin token. A restored table may hold the revocation of another's
+     */
+    public record Revoke(String name, String by, String adminSha256) implements Request<Token> {}
 
     /** The tokens whose names follow {@code afterName}, in order of name. */
     public record ListTokens(String afterName, int limit) implements Request<Tokens> {}

@@ -1,5 +1,6 @@
 package clickledger.core.tokens;
 
+import java.util.stream.Stream;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
@@ -71,7 +72,7 @@ public final class TokenTable implements Concern {
                         create.by(),
                         act -> new Created(new Token(
                                 create.name(), create.role(), create.advertiserId(), create.sha256(), act, null)));
-            case Revoke revoke -> log(revoke.by(), act -> new Revoked(revoke.name(), act));
+            case Revoke revoke -> log(revoke.by(), act -> revocation(revoke, act));
             case ListTokens list -> control.read(() -> list(list));
             case ReadChanges read ->
                 read.linearizable()
@@ -92,8 +93,29 @@ public final class TokenTable implements Concern {
                 });
     }
 
+    private Entry revocation(Revoke request, Token.Act act) {
+        Token revokedAdmin = byName.get(Token.ADMIN);
+        boolean adminWorks = revokedAdmin == null || !revokedAdmin.sha256().equals(request.adminSha256());
+        Stream<String> operators = byName.values().stream()
+                .filter(token -> token.role() == Role.OPERATOR && token.revoked() == null)
+                .map(Token::name);
+        if (Stream.concat(operators, adminWorks ? Stream.of(Token.ADMIN) : Stream.empty())
+                .allMatch(request.name()::equals)) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT, request.name() + " is the last operator token; create another one first");
+        }
+        if (!request.name().equals(Token.ADMIN)) {
+            return new Revoked(request.name(), act);
+        }
+        Token.Act created = new Token.Act(control.replica().spec().createdAtMs(), Token.ADMIN);
+        return new Created(new Token(Token.ADMIN, Role.OPERATOR, null, request.adminSha256(), created, act));
+    }
+
     private Object create(Token token) {
         Token known = byName.get(token.name());
+        if (token.name().equals(Token.ADMIN)) {
+            return known != null && known.sha256().equals(token.sha256()) ? known : put(token);
+        }
         if (known != null) {
             return known.sha256().equals(token.sha256())
                     ? known

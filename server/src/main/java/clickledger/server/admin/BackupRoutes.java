@@ -64,9 +64,11 @@ public final class BackupRoutes {
                                 call -> node.ask(shard(call), new SaveCheckpoint())
                                         .thenApply(logged -> new Logged(logged.index()))),
                 Route.get(SHARD + "/checkpoint", "One replica's latest checkpoint")
+.audited()
                         .query(NODE)
                         .to(CBOR, call -> replica(call).checkpoint().thenApply(BackupRoutes::cbor)),
                 Route.get(SHARD + "/files/{name}", "One mebibyte of a file that a checkpoint names")
+.audited()
                         .query(
                                 NODE,
                                 Parameter.required("size", "The whole file's size in bytes."),

@@ -81,6 +81,7 @@ public final class InvoiceRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/periods/{period}/invoices", "A sealed period's invoices, in order of number")
+.audited()
                         .allow(Role.FINANCE)
                         .paged()
                         .json(Invoices.class, this::invoices),

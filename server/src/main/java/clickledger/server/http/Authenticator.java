@@ -11,4 +11,9 @@ public interface Authenticator {
      */
     @Nullable
     Caller identify(String token);
+
+    /** For the audit log: the name of a token that {@link #identify} has refused, if it once was valid. */
+    default @Nullable String revokedName(String token) {
+        return null;
+    }
 }

@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Decides about a request from its head alone (route, token, role, room), and later runs its handler. */
 final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-    private static final Logger AUDIT = LoggerFactory.getLogger("clickledger.audit");
     private static final String BEARER = "Bearer ";
     /** A network thread serves many connections, so more than a millisecond or two of parsing is done elsewhere. */
     private static final int INLINE_BODY_BYTES = 512 << 10;
@@ -29,6 +28,7 @@ final class Dispatcher {
     private static final int READ_OVERHEAD_BYTES = 32 << 10;
 
     private final RouteTable router;
+    private final AuditLog audit = new AuditLog();
     private final Authenticator authenticator;
     private final HttpServer.Observer observer;
     private final Executor largeBodies;
@@ -82,20 +82,11 @@ final class Dispatcher {
         return reply.exceptionally(failure -> replyTo(exchange, failure));
     }
 
-    /** Counts an answer, and logs it if it was to a privileged action. */
+    /** Counts an answer, and logs it if an auditor needs it. */
     void record(Exchange exchange, int status) {
         Route route = exchange.route;
         observer.answered(route, status, System.nanoTime() - exchange.startNs);
-        if (route != null && route.audited() && exchange.caller != null) {
-            // The path is the route's own, since a client's could hold anything, a secret too.
-            AUDIT.info(
-                    "{} {} by {} answered {}{}",
-                    route.method(),
-                    route.path(),
-                    exchange.caller.name(),
-                    status,
-                    exchange.auditNote.isEmpty() ? "" : ": " + exchange.auditNote);
-        }
+        audit.record(exchange, status);
     }
 
     private void route(Exchange exchange, NetworkLoop loop, int overheadBytes) {
@@ -119,7 +110,7 @@ final class Dispatcher {
         exchange.route = route;
         exchange.variables = match.variables();
         if (!route.isOpen()) {
-            exchange.caller = identify(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+            exchange.caller = identify(exchange, head.headers().get(HttpHeaderNames.AUTHORIZATION));
             authorize(exchange.caller, route, match.variables().get("advertiser"));
             exchange.lease.take(overheadBytes);
         }
@@ -133,13 +124,15 @@ final class Dispatcher {
                 route.takesBatches() ? loop.spareBody : null);
     }
 
-    private Caller identify(@Nullable String authorization) {
+    private Caller identify(Exchange exchange, @Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new Problem(401, "unauthorized", "send a token in the header Authorization: Bearer TOKEN");
         }
-        Caller caller =
-                authenticator.identify(authorization.substring(BEARER.length()).strip());
+        String token = authorization.substring(BEARER.length()).strip();
+        Caller caller = authenticator.identify(token);
         if (caller == null) {
+            String name = authenticator.revokedName(token);
+            exchange.stranger = name == null ? "an unknown token" : "the revoked token " + name;
             throw new Problem(401, "unauthorized", "the token is unknown or revoked");
         }
         return caller;

@@ -31,6 +31,9 @@ final class Exchange {
     boolean owesContinue;
     long receivedBytes;
     String auditNote = "";
+    /** Who called, if it has no {@link #caller}. */
+    String stranger = "a client with no token";
+
     Map<String, String> variables = Map.of();
 
     /** Null once the handler has it. */

@@ -10,6 +10,7 @@ import clickledger.server.admin.metrics.HttpMetrics;
 import clickledger.server.admin.metrics.MetricsRoute;
 import clickledger.server.audit.AuditRoutes;
 import clickledger.server.audit.FindingRoutes;
+import java.io.IOException;
 import clickledger.server.billing.BillingRoutes;
 import clickledger.server.billing.FeedRoute;
 import clickledger.server.billing.InvoiceRoutes;
@@ -46,9 +47,9 @@ public final class HttpApi implements AutoCloseable {
             @Nullable SslContext tls,
             HttpLimits limits,
             NodeServices node,
-            byte[] adminTokenSha256,
-            List<Route> moreRoutes) {
-        tokens = new TokenCache(node.shards(), adminTokenSha256);
+            TokenCache.Config tokenConfig,
+            List<Route> moreRoutes) throws IOException {
+        tokens = new TokenCache(node.shards(), tokenConfig);
         routes = routeTable(node, tokens, moreRoutes);
         HttpMetrics metrics = new HttpMetrics(node.metrics());
         long beatMs = Gateway.beatMs(node.spec());
@@ -62,10 +63,10 @@ public final class HttpApi implements AutoCloseable {
             InetSocketAddress address,
             @Nullable SslContext tls,
             NodeServices node,
-            byte[] adminTokenSha256,
-            List<Route> moreRoutes) {
+            TokenCache.Config tokenConfig,
+            List<Route> moreRoutes) throws IOException {
         HttpLimits limits = HttpLimits.forHeap(Runtime.getRuntime().maxMemory());
-        return new HttpApi(address, tls, limits, node, adminTokenSha256, moreRoutes);
+        return new HttpApi(address, tls, limits, node, tokenConfig, moreRoutes);
     }
 
     public InetSocketAddress address() {

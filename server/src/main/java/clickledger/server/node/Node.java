@@ -1,5 +1,6 @@
 package clickledger.server.node;
 
+import clickledger.server.admin.auth.TokenCache;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -102,7 +103,10 @@ public final class Node implements AutoCloseable {
                 config.listenAddress(Setting.HTTP_LISTEN),
                 Certificates.forClients(config),
                 services,
-                config.adminTokenSha256(),
+                new TokenCache.Config(
+                        config.configDir(),
+                        config.definition().adminTokenSha256(),
+                        config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED),
                 new ConsoleRoutes().routes()));
         started.push(() -> host.handOverLeadership().join());
         LOG.info(

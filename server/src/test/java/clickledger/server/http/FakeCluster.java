@@ -1,5 +1,11 @@
 package clickledger.server.http;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import clickledger.recount.Scratch;
+import clickledger.server.admin.auth.TokenCache;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -61,6 +67,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     private final Set<String> knownIds = ConcurrentHashMap.newKeySet();
     private final Map<Class<?>, BiFunction<ShardId, Request<?>, Object>> answers = new ConcurrentHashMap<>();
     private final Map<Class<?>, Function<Request<?>, CompletableFuture<?>>> services = new ConcurrentHashMap<>();
+    private final Path configDir;
     private final HttpApi api;
 
     public FakeCluster() {
@@ -73,13 +80,16 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
         on(
                 TokenRequests.ReadChanges.class,
                 (_, read) -> new TokenRequests.Changes(List.of(), read.afterVersion(), false));
+        try {
+ configDir = Files.createTempDirectory("fake-node");
         api = new HttpApi(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 null,
                 limits,
                 new NodeServices(SPEC, this, this, () -> nodes, new PrometheusRegistry()),
-                Secrets.sha256(ADMIN),
+                new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),
                 moreRoutes);
+} catch (IOException e) { throw new UncheckedIOException(e); }
     }
 
     public static Peers.NodeView node(int id, Peers.State state, boolean leading) {
@@ -194,5 +204,6 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     @Override
     public void close() {
         api.close();
+        Scratch.delete(configDir);
     }
 }

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A folder of immutable files, of which a bounded number are open at a time. */
 public final class DiskFileStore implements FileStore, AutoCloseable {
-    static final String DRAFT_SUFFIX = ".draft";
+    private static final String DRAFT_SUFFIX = ".draft";
+    /** The names that {@link #draftOf} gives, and no others, since the folder may hold somebody's files. */
+    private static final String DRAFTS = "*.????????-????-????-????-????????????" + DRAFT_SUFFIX;
+
     private static final int MAX_OPEN_FILES = 1024;
     private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
@@ -55,7 +58,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
                 .build(this::openChannel);
         try {
             Durable.createDirectories(directory);
-            try (DirectoryStream<Path> drafts = Files.newDirectoryStream(directory, "*" + DRAFT_SUFFIX)) {
+            try (DirectoryStream<Path> drafts = Files.newDirectoryStream(directory, DRAFTS)) {
                 for (Path draft : drafts) {
                     Files.deleteIfExists(draft);
                 }
@@ -81,7 +84,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     private Sink create(String name, DraftFile.Opener opener) {
         try {
-            return new DiskSink(opener, path(name + "." + UUID.randomUUID() + DRAFT_SUFFIX), path(name), () -> {
+            return new DiskSink(opener, draftOf(path(name)), path(name), () -> {
                 justDeleted.invalidate(name);
                 forget(name);
             });
@@ -132,7 +135,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     public void delete(String name) {
         justDeleted.put(name, true);
         try {
-            if (Files.isSymbolicLink(path(name))) {
+            if (Files.isSymbolicLink(path(name)) && !ColdFolder.isUnvouched(path(name))) {
                 Files.deleteIfExists(directory.resolve(Files.readSymbolicLink(path(name))));
             }
             Files.deleteIfExists(path(name));
@@ -145,6 +148,10 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     @Override
     public void close() {
         open.invalidateAll();
+    }
+
+    static Path draftOf(Path file) {
+        return file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + DRAFT_SUFFIX);
     }
 
     private Path path(String name) {

@@ -1,5 +1,6 @@
 package clickledger.storage.disk;
 
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ColdFolderTest {
     private static final byte[] CONTENT = {1, 2, 3};
+    private static final byte[] OTHER_CONTENT = {7, 8, 9};
 
     @TempDir
     Path folder;
@@ -39,7 +41,7 @@ class ColdFolderTest {
         move(folder.resolve("cold"));
 
         assertThat(hot).isSymbolicLink();
-        assertThat(folder.resolve("cold/old")).hasBinaryContent(CONTENT);
+        assertThat(hot.toRealPath()).hasParent(folder.resolve("cold")).hasBinaryContent(CONTENT);
         try (DiskFileStore store = new DiskFileStore(hot.getParent())) {
             byte[] read = new byte[CONTENT.length];
             store.read("old", 0, read, 0, read.length);
@@ -65,8 +67,57 @@ class ColdFolderTest {
 
         assertThatThrownBy(() -> move(folder.resolve("cold"))).isInstanceOf(DamagedFileException.class);
 
-        assertThat(ColdFolder.isHot(hot)).isTrue();
+        assertThat(hot).isRegularFile();
         assertThat(folder.resolve("cold")).isEmptyDirectory();
+    }
+
+    @Test
+    void twoNodesThatShareAFolderKeepTheirOwnBytesUnderOneName() throws IOException {
+        move(folder.resolve("cold"));
+        Path first = hot;
+
+        hot = folder.resolve("other/files/old");
+        try (DiskFileStore store = new DiskFileStore(hot.getParent());
+                FileStore.Sink sink = store.create("old")) {
+            sink.write(OTHER_CONTENT);
+            file = sink.finish();
+        }
+        move(folder.resolve("cold"));
+
+        assertThat(first).isSymbolicLink().hasBinaryContent(CONTENT);
+        assertThat(hot).isSymbolicLink().hasBinaryContent(OTHER_CONTENT);
+    }
+
+    @Test
+    void aFileUnderANameWithoutAChecksumIsMovedAgainAndLeftToItsOtherUsers() throws IOException {
+        Path shared = linkToSharedFile(CONTENT);
+        assertThat(ColdFolder.isDue(hot)).isTrue();
+
+        move(folder.resolve("cold"));
+
+        assertThat(ColdFolder.isDue(hot)).isFalse();
+        Files.write(shared, OTHER_CONTENT, StandardOpenOption.TRUNCATE_EXISTING);
+        assertThat(hot).hasBinaryContent(CONTENT);
+    }
+
+    @Test
+    void anotherClustersFileIsNeitherServedNorDeleted() throws IOException {
+        Path shared = linkToSharedFile(OTHER_CONTENT);
+        assertThatThrownBy(() -> move(folder.resolve("cold"))).isInstanceOf(DamagedFileException.class);
+        assertThat(hot).doesNotExist();
+
+        Files.createSymbolicLink(hot, shared);
+        try (DiskFileStore store = new DiskFileStore(hot.getParent())) {
+            store.delete("old");
+        }
+        assertThat(shared).hasBinaryContent(OTHER_CONTENT);
+    }
+
+    private Path linkToSharedFile(byte[] content) throws IOException {
+        Path shared = Files.write(folder.resolve("old"), content);
+        Files.delete(hot);
+        Files.createSymbolicLink(hot, shared);
+        return shared;
     }
 
     private void move(Path to) throws IOException {

@@ -6,74 +6,106 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenRequests;
 import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
+import clickledger.server.admin.auth.SeenTokens.Admin;
 import clickledger.server.http.Authenticator;
 import clickledger.server.http.Caller;
 import clickledger.server.http.Problem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's copy of the token table, so that no request waits for the control shard. The node that changes a token
  * tells the others at once, and each also asks every few seconds. The admin token comes from the configuration, and
- * so works without a quorum.
+ * so works without a quorum; the table holds only its revocation.
  */
 public final class TokenCache implements Authenticator, AutoCloseable {
-    static final String ADMIN = "admin";
-
-    private static final Caller ADMIN_CALLER = new Caller(ADMIN, Role.OPERATOR, null);
+    private static final Logger LOG = LoggerFactory.getLogger(TokenCache.class);
+    private static final Caller ADMIN_CALLER = new Caller(Token.ADMIN, Role.OPERATOR, null);
     private static final long POLL_MS = 2_000;
     private static final long FIRST_POLL_MS = 50;
     private static final long TIMEOUT_MS = 1_500;
     private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(10);
 
     private final Shards shards;
+    private final Config config;
     private final ByteBuffer adminHash;
     private final Map<ByteBuffer, Caller> callers = new ConcurrentHashMap<>();
+    private final Map<ByteBuffer, String> revokedNames = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService worker = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("tokens").daemon().factory());
+
     private volatile long version;
     private volatile long confirmedNs = System.nanoTime() - FRESH_NS;
     private volatile boolean loaded;
-    private volatile boolean closed;
+    private volatile Admin admin;
+
+    /** What the disk says. Used by the worker alone. */
+    private SeenTokens seen;
+
+    /**
+     * What it takes from the node's configuration.
+     *
+     * @param adminRevoked by the setting {@code admin.token}, which the node passes on to the whole cluster
+     */
+    public record Config(Path directory, byte[] adminTokenSha256, boolean adminRevoked) {}
 
     /** Asks a node to catch up with the control shard now. */
     public record Refresh() implements Request<Done> {}
 
-    public TokenCache(Shards shards, byte[] adminTokenSha256) {
+    public TokenCache(Shards shards, Config config) throws IOException {
         this.shards = shards;
-        adminHash = ByteBuffer.wrap(adminTokenSha256.clone());
+        this.config = config;
+        adminHash = ByteBuffer.wrap(config.adminTokenSha256().clone());
+        seen = SeenTokens.read(config.directory());
+        admin = seen.admin();
     }
 
     /** Starts to follow the control shard. */
     public void poll() {
-        if (!closed) {
-            refresh().exceptionallyCompose(_ -> refreshFromAnyReplica()).whenComplete((_, _) -> {
-                long delayMs = loaded ? POLL_MS : FIRST_POLL_MS;
-                CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS)
-                        .execute(this::poll);
-            });
-        }
+        refresh()
+                .thenCompose(_ -> passOnAdminRevocation())
+                .exceptionallyCompose(_ -> refreshFromAnyReplica())
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        LOG.debug("the tokens can't be refreshed now", failure);
+                    }
+                    if (!worker.isShutdown()) {
+                        worker.schedule(this::poll, loaded ? POLL_MS : FIRST_POLL_MS, TimeUnit.MILLISECONDS);
+                    }
+                });
     }
 
-    /** Completes once the cache has every change that was committed before the call. */
+    /** Completes once the cache has every change that was committed before the call, and a restart would keep them. */
     public CompletableFuture<Done> refresh() {
         long startNs = System.nanoTime();
         return shards.callLeader(ShardId.CONTROL, new ReadChanges(version, true), TIMEOUT_MS)
-                .thenCompose(changes -> {
-                    apply(changes);
-                    if (changes.more()) {
-                        return refresh();
-                    }
-                    confirmedNs = startNs;
-                    return CompletableFuture.completedFuture(Done.DONE);
-                });
+                .thenComposeAsync(
+                        changes -> {
+                            apply(changes, true);
+                            if (changes.more()) {
+                                return refresh();
+                            }
+                            confirmedNs = startNs;
+                            return CompletableFuture.completedFuture(Done.DONE);
+                        },
+                        worker);
     }
 
     /** Whether it has ever been filled. */
@@ -86,20 +118,52 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     public @Nullable Caller identify(String token) {
         ByteBuffer hash = ByteBuffer.wrap(Secrets.sha256(token));
         if (hash.equals(adminHash)) {
-            return ADMIN_CALLER;
+            return switch (config.adminRevoked() ? Admin.REVOKED : admin) {
+                case VALID -> ADMIN_CALLER;
+                case REVOKED -> null;
+                case UNKNOWN -> throw cannotTell();
+            };
         }
         // A table that is half loaded may have a token's creation and not yet its revocation.
         Caller caller = loaded ? callers.get(hash) : null;
         // A sender gives up on 401 but retries on 503, so a token that may be new is not called wrong.
-        if (caller == null && Secrets.couldBeOne(token) && System.nanoTime() - confirmedNs >= FRESH_NS) {
-            throw Problem.unavailable("this node doesn't know the token, and can't reach the control shard to ask");
+        if (caller == null
+                && Secrets.couldBeOne(token)
+                && !revokedNames.containsKey(hash)
+                && System.nanoTime() - confirmedNs >= FRESH_NS) {
+            throw cannotTell();
         }
         return caller;
     }
 
     @Override
+    public @Nullable String revokedName(String token) {
+        ByteBuffer hash = ByteBuffer.wrap(Secrets.sha256(token));
+        return hash.equals(adminHash) ? Token.ADMIN : revokedNames.get(hash);
+    }
+
+    @Override
     public void close() {
-        closed = true;
+        worker.shutdownNow();
+        worker.close();
+    }
+
+    String adminSha256() {
+        return HexFormat.of().formatHex(config.adminTokenSha256());
+    }
+
+    private static Problem cannotTell() {
+        return Problem.unavailable("this node doesn't know the token, and can't reach the control shard to ask");
+    }
+
+    private CompletableFuture<Done> passOnAdminRevocation() {
+        return config.adminRevoked() && admin != Admin.REVOKED
+                ? shards.callLeader(
+                                ShardId.CONTROL,
+                                new TokenRequests.Revoke(Token.ADMIN, "setting:admin.token", adminSha256()),
+                                TIMEOUT_MS)
+                        .thenCompose(_ -> refresh())
+                : CompletableFuture.completedFuture(Done.DONE);
     }
 
     /** Lets a node that starts while the control shard has no leader serve the shards that have one. */
@@ -110,13 +174,15 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         }
         int node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
         return shards.callReplica(node, ShardId.CONTROL, new ReadChanges(version, false), TIMEOUT_MS)
-                .thenApply(changes -> {
-                    apply(changes);
-                    return Done.DONE;
-                });
+                .thenApplyAsync(
+                        changes -> {
+                            apply(changes, false);
+                            return Done.DONE;
+                        },
+                        worker);
     }
 
-    private synchronized void apply(Changes changes) {
+    private void apply(Changes changes, boolean fromLeader) {
         // Answers may overtake each other, so some or all of these changes may have been applied, and undone since.
         int unseen = Math.clamp(changes.version() - version, 0, changes.tokens().size());
         List<Token> tokens = changes.tokens();
@@ -125,10 +191,32 @@ public final class TokenCache implements Authenticator, AutoCloseable {
             if (token.revoked() == null) {
                 callers.put(hash, new Caller(token.name(), token.role(), token.advertiserId()));
             } else {
+                revokedNames.put(hash, token.name());
                 callers.remove(hash);
             }
         }
         version = Math.max(version, changes.version());
-        loaded = loaded || !changes.more();
+        if (loaded || (!changes.more() && (fromLeader || version >= seen.version()))) {
+            admin = revokedNames.containsKey(adminHash) ? Admin.REVOKED : Admin.VALID;
+            loaded = true;
+            remember(new SeenTokens(version, admin));
+        }
+    }
+
+    private void remember(SeenTokens now) {
+        if (now.equals(seen)) {
+            return;
+        }
+        try {
+            try {
+                now.write(config.directory());
+                seen = now;
+            } catch (IOException e) {
+                LOG.warn("cannot save which tokens are revoked, so a restart will need a quorum: {}", e.toString());
+                SeenTokens.forget(config.directory());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -28,6 +28,7 @@ public final class TokenRoutes {
     private static final long REFRESH_TIMEOUT_MS = 1_000;
 
     private final NodeServices node;
+    private final String adminSha256;
 
     record TokenInfo(
             String name,
@@ -73,6 +74,7 @@ public final class TokenRoutes {
 
     public TokenRoutes(NodeServices node, TokenCache cache) {
         this.node = node;
+        adminSha256 = cache.adminSha256();
         node.transport().serve(TokenCache.Refresh.class, (_, _) -> cache.refresh());
     }
 
@@ -96,6 +98,9 @@ public final class TokenRoutes {
     private CompletableFuture<CreatedToken> create(Call call) {
         NewTokenText wanted = call.json(NewTokenText.class);
         String name = checkedName(Values.required("name", wanted.name()));
+        if (name.equals(Token.ADMIN)) {
+            throw Problem.conflict("the name admin is that of the token that creation made");
+        }
         Role role = Values.choice("role", Values.required("role", wanted.role()), Role.class);
         if ((role == Role.ADVERTISER) != (wanted.advertiserId() != null)) {
             throw Problem.invalid("advertiser_id is needed for the role advertiser, and allowed for no other");
@@ -117,7 +122,7 @@ public final class TokenRoutes {
         call.noteForAudit("name " + name);
         return node.ask(
                         ShardId.CONTROL,
-                        new TokenRequests.Revoke(name, call.caller().name()))
+                        new TokenRequests.Revoke(name, call.caller().name(), adminSha256))
                 .thenCompose(token ->
                         tellAllNodes().thenApply(unreached -> new RevokedToken(TokenInfo.of(token), unreached)));
     }
@@ -128,11 +133,16 @@ public final class TokenRoutes {
                         ShardId.CONTROL,
                         new TokenRequests.ListTokens(cursor == null ? "" : cursor.afterName(), call.limit()))
                 .thenApply(page -> new Tokens(
-                        page.tokens().stream().map(TokenInfo::of).toList(),
+                        page.tokens().stream().filter(this::isOfThisCluster).map(TokenInfo::of).toList(),
                         page.more()
                                 ? Cursors.encode(
                                         new TokenCursor(page.tokens().getLast().name()))
                                 : null));
+    }
+
+    /** A restore brings a new admin token, so the old one's revocation says nothing. */
+    private boolean isOfThisCluster(Token token) {
+        return !token.name().equals(Token.ADMIN) || token.sha256().equals(adminSha256);
     }
 
     /** Gives the nodes that did not confirm. */
@@ -154,10 +164,6 @@ public final class TokenRoutes {
         }
         if (!NAME.matcher(name).matches()) {
             throw Problem.invalid("name must be 1 to 64 letters, digits and ._@-, and start with a letter or a digit");
-        }
-        if (name.equals(TokenCache.ADMIN)) {
-            throw Problem.conflict(
-                    "the token named admin is part of the nodes' configuration; revoke it with the setting admin.token");
         }
         return name;
     }

@@ -64,7 +64,7 @@ record ColdMover(ReplicaHost host, Path dataDir, Path coldDir, int firstPeriod) 
 
     private int move(ShardId shard, List<FileRef> files) throws IOException {
         List<FileRef> hot = files.stream()
-                .filter(file -> ColdFolder.isHot(host.file(shard, file.name())))
+                .filter(file -> ColdFolder.isDue(host.file(shard, file.name())))
                 .toList();
         if (hot.isEmpty()) {
             return 0;

@@ -53,6 +53,7 @@ public final class Retention implements AutoCloseable {
         hotMs = config.settings().get(Setting.RETENTION_HOT).toMillis();
         Path coldDir = config.dataDir()
                 .resolve(config.settings().get(Setting.COLD_DIR))
+                .resolve(spec.clusterId())
                 .resolve("node-" + config.nodeId())
                 .normalize();
         mover = new ColdMover(host, config.dataDir(), coldDir, spec.firstPeriod());

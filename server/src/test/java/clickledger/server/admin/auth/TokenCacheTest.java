@@ -1,5 +1,11 @@
 package clickledger.server.admin.auth;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import clickledger.core.tokens.TokenRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -24,11 +30,49 @@ class TokenCacheTest {
     private static final Token.Act ACT = new Token.Act(0, "admin");
 
     private final FakeCluster shards = new FakeCluster();
-    private final TokenCache cache = new TokenCache(shards, Secrets.sha256(FakeCluster.ADMIN));
+    private TokenCache cache;
+
+    @TempDir
+    Path configDir;
 
     @BeforeEach
-    void leaveTheShardsToThisCache() {
+    void leaveTheShardsToThisCache() throws IOException {
         shards.close();
+        cache = open(false);
+    }
+
+    private TokenCache open(boolean adminRevoked) throws IOException {
+        return new TokenCache(shards, new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), adminRevoked));
+    }
+
+    private void leaderHas(Token... changes) {
+        shards.on(ReadChanges.class, (_, _) -> new Changes(List.of(changes), changes.length, false));
+    }
+
+    /** Starts the node again where only a replica with these changes answers, and waits until it has heard that. */
+    private void restartInAMinority(Token... changes) throws IOException {
+        cache.close();
+        AtomicInteger answers = new AtomicInteger();
+        shards.on(ReadChanges.class, (_, read) -> {
+            if (read.linearizable()) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "no leader");
+            }
+            answers.incrementAndGet();
+            return new Changes(List.of(changes), changes.length, false);
+        });
+        cache = open(false);
+        cache.poll();
+        await().until(() -> cache.isLoaded() || answers.get() > 1);
+    }
+
+    private void assertCannotTell(String secret) {
+        assertThatThrownBy(() -> cache.identify(secret))
+                .isInstanceOfSatisfying(
+                        Problem.class, problem -> assertThat(problem.status()).isEqualTo(503));
+    }
+
+    private static Token revokedAdmin(String secret) {
+        return new Token(Token.ADMIN, Role.OPERATOR, null, HexFormat.of().formatHex(Secrets.sha256(secret)), ACT, ACT);
     }
 
     @AfterEach
@@ -47,32 +91,76 @@ class TokenCacheTest {
             answers.add(new CompletableFuture<>());
             return answers.getLast();
         });
-        cache.refresh();
-        cache.refresh();
+        CompletableFuture<?> both = CompletableFuture.allOf(cache.refresh(), cache.refresh());
 
         answers.get(1).complete(new Changes(List.of(token(null), token(ACT)), 2, false));
         answers.get(0).complete(new Changes(List.of(token(null)), 1, false));
+        both.join();
 
         assertThat(cache.identify(SECRET)).isNull();
     }
 
     @Test
-    void withoutAControlLeaderKnownTokensWorkAndUnknownOnesAreNotCalledWrong() {
+    void withoutAControlLeaderKnownTokensWorkAndUnknownOnesAreNotCalledWrong() throws IOException {
         assertThat(cache.identify(FakeCluster.ADMIN).role()).isEqualTo(Role.OPERATOR);
-        shards.on(ReadChanges.class, (_, read) -> {
-            if (read.linearizable()) {
-                throw new Refusal(Refusal.Code.UNAVAILABLE, "no leader");
-            }
-            return new Changes(List.of(token(null)), 1, false);
-        });
+        leaderHas(token(null));
+        cache.refresh().join();
 
+        restartInAMinority(token(null));
+
+        assertThat(cache.identify(SECRET).name()).isEqualTo("edge");
+        assertThat(cache.identify(FakeCluster.ADMIN).role()).isEqualTo(Role.OPERATOR);
+        assertThat(cache.identify("nonsense")).isNull();
+        assertCannotTell(Secrets.create());
+    }
+
+    @Test
+    void aRestartBesideAStaleReplicaBringsNoRevokedTokenBack() throws IOException {
+        leaderHas(token(null), token(ACT), revokedAdmin(FakeCluster.ADMIN));
+        cache.refresh().join();
+
+        restartInAMinority(token(null));
+
+        assertCannotTell(SECRET);
+        assertThat(cache.identify(FakeCluster.ADMIN)).isNull();
+    }
+
+    @Test
+    void aNodeThatCouldNotSaveARevocationBelievesOnlyTheLeaderAfterARestart() throws IOException {
+        leaderHas(token(null));
+        cache.refresh().join();
+        Files.createDirectory(configDir.resolve("seen-tokens.draft"));
+        leaderHas(token(null), token(ACT));
+        cache.refresh().join();
+
+        restartInAMinority(token(null));
+
+        assertCannotTell(SECRET);
+    }
+
+    @Test
+    void anAddedNodeHonoursNoTokenUntilItHasHeardTheLeader() throws IOException {
+        SeenTokens.forget(configDir);
+        restartInAMinority(token(null));
+        assertCannotTell(FakeCluster.ADMIN);
+        assertCannotTell(SECRET);
+
+        // The admin token of the cluster that this one was restored from.
+        leaderHas(token(null), revokedAdmin(Secrets.create()));
+        cache.refresh().join();
+        assertThat(cache.identify(FakeCluster.ADMIN).role()).isEqualTo(Role.OPERATOR);
+    }
+
+    @Test
+    void aRevocationByTheSettingIsPassedOnToTheCluster() throws IOException {
+        cache.close();
+        cache = open(true);
+        leaderHas();
         cache.poll();
 
-        await().until(cache::isLoaded);
-        assertThat(cache.identify(SECRET).name()).isEqualTo("edge");
-        assertThat(cache.identify("nonsense")).isNull();
-        assertThatThrownBy(() -> cache.identify(Secrets.create()))
-                .isInstanceOfSatisfying(
-                        Problem.class, problem -> assertThat(problem.status()).isEqualTo(503));
+        assertThat(cache.identify(FakeCluster.ADMIN)).isNull();
+        await().untilAsserted(() -> assertThat(shards.asked(TokenRequests.Revoke.class))
+                .extracting(TokenRequests.Revoke::name)
+                .contains(Token.ADMIN));
     }
 }
