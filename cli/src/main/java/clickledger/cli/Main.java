@@ -1,6 +1,5 @@
 package clickledger.cli;
 
-import java.nio.file.Path;
 import clickledger.cli.audit.ExportCommand;
 import clickledger.cli.audit.VerifyCommand;
 import clickledger.cli.backup.BackupCommand;
@@ -24,6 +23,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.server.node.Node;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

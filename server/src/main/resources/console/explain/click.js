@@ -103,6 +103,7 @@ function chain(query, signal) {
       cell: ({ invoice }) =>
         invoice ? invoiceLink(invoice.advertiser_id, invoice.period, `No. ${invoice.number}`) : muted("not invoiced"),
     },
+    { title: "Series", cell: ({ invoice }) => invoice?.series ?? "" },
   ];
   /** @returns {Promise<Api.ClickChain>} */
   const load = () => get("/v1/explain", query, signal);

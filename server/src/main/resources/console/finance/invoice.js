@@ -24,6 +24,7 @@ export function invoiceColumns(distinguishing) {
       title: "Invoice",
       cell: (invoice) => invoiceLink(invoice.advertiser_id, invoice.period, `No. ${invoice.number}`),
     },
+    { title: "Series", cell: (invoice) => invoice.series },
     distinguishing,
     numberColumn("Voided", (invoice) => count(invoice.voided)),
     numberColumn("Billed clicks", (invoice) => count(invoice.clicks)),
@@ -75,7 +76,7 @@ export function invoicePage(visit) {
     if (typeof invoice === "string") return card("No invoice", empty(invoice));
     return [
       tiles(
-        ["Invoice number", String(invoice.number), "Sealed, and final"],
+        ["Invoice number", String(invoice.number), `Series ${invoice.series}. Sealed, and final`],
         ["Billed clicks", count(invoice.clicks), `After ${count(invoice.voided)} voided`],
         [inCurrency("Cost"), money(invoice.cost_micros), ["Rounding ", money(invoice.rounding_micros, "+")]],
         [

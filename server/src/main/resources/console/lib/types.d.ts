@@ -116,6 +116,7 @@ declare namespace Api {
   }
 
   interface Invoice extends Totals {
+    series: string;
     number: number;
     advertiser_id: string;
     period: string;

@@ -45,6 +45,11 @@ class BackupAndRestoreTest {
             "/v1/periods/" + SEALED_DAY + "/seal",
             "/v1/periods/" + SEALED_DAY + "/invoices",
             "/v1/periods/" + SEALED_DAY + "/invoices/1");
+    /** Each of these has one click on the sealed day, which rules void and reinstate while the backup runs. */
+    private static final List<Integer> RULED_ADVERTISERS =
+            IntStream.range(100, 120).boxed().toList();
+
+    private static final int RULES_AT_ONCE = 5;
     private static final List<Confirmed> CONFIRMED = new ArrayList<>();
 
     @TempDir
@@ -54,6 +59,7 @@ class BackupAndRestoreTest {
     private static List<String> sealedAnswers;
     private static String oldClusterId;
     private static String financeToken;
+    private static List<JsonNode> oldRules;
     private static JsonNode firstBackup;
     private static JsonNode lastBackup;
     private static Instant end;
@@ -66,6 +72,11 @@ class BackupAndRestoreTest {
             for (int i = 0; i < 30; i++) {
                 old.store("/v1/clicks", clicks("first-" + i, FIRST_NOON));
             }
+            old.store(
+                    "/v1/clicks",
+                    RULED_ADVERTISERS.stream()
+                            .map(id -> click("ruled-" + id, id, 1, FIRST_NOON, COST))
+                            .toList());
             old.setClock(FIRST_NOON.plus(Duration.ofDays(1)));
             old.awaitSeal(SEALED_DAY);
             sealedAnswers = read(old.node(1));
@@ -78,10 +89,12 @@ class BackupAndRestoreTest {
                     .asString();
             firstBackup = backUp(old);
             CompletableFuture<JsonNode> running = CompletableFuture.supplyAsync(() -> backUp(old));
-            while (!running.isDone()) {
+            for (int rule = 1; !running.isDone(); rule++) {
+                changeRules(old, rule);
                 sendAndTick(old);
             }
             lastBackup = running.join();
+            oldRules = old.node(1).list("/v1/rules", "rules", 1000);
             sendAndTick(old);
             end = old.now();
         }
@@ -101,6 +114,7 @@ class BackupAndRestoreTest {
                     .untilAsserted(() -> assertThat(read(api.as(financeToken))).isEqualTo(sealedAnswers));
 
             restored.setClock(end);
+            long voidedByRules = assertRulesAgreeWithTheirVoids(api, Instant.parse(through));
             sendEverythingAgain(restored, Instant.parse(through));
             voidAClickOfTheSealedDay(restored);
             replaceADisk(restored);
@@ -113,15 +127,21 @@ class BackupAndRestoreTest {
                     .contains(through);
 
             assertThat(clickledger("gap --dir", directory).succeeded().out())
-                    .contains(oldClusterId, "--accept " + through);
+                    .contains(oldClusterId, "--accept " + through, "such invoices for " + OPEN_DAY + ".");
             assertThat(clickledger("gap --accept", end.plusSeconds(1), "--dir", directory)
                             .exitCode())
                     .isOne();
             clickledger("gap --accept", through, "--dir", directory).succeeded();
 
             JsonNode period = restored.awaitSeal(OPEN_DAY);
-            assertThat(period.required("clicks").asLong()).isEqualTo((long) CONFIRMED.size() * CLICKS - 1);
+            assertThat(period.required("clicks").asLong())
+                    .isEqualTo((long) CONFIRMED.size() * CLICKS - 1 - voidedByRules);
             assertThat(row(period.required("recount"), "adjustments")).isEqualTo("0");
+            assertThat(row(api.read("/v1/periods/" + SEALED_DAY + "/invoices/1"), "series"))
+                    .isEqualTo(oldClusterId.substring(0, 8));
+            assertThat(row(api.read("/v1/periods/" + OPEN_DAY + "/invoices/1"), "series"))
+                    .isEqualTo(row(api.read("/v1/gap"), "series"))
+                    .isNotEqualTo(oldClusterId.substring(0, 8));
             for (String day : List.of(SEALED_DAY, OPEN_DAY)) {
                 clickledger("export --period", day, "--dir", directory, "--out", folder.resolve(day))
                         .succeeded();
@@ -130,6 +150,21 @@ class BackupAndRestoreTest {
                     .succeeded();
             assertThat(clickledger("backup --dir", directory, "--out", backups).err())
                     .contains("another cluster");
+            assertThat(clickledger("backup --dir", directory, "--out", folder.resolve(OPEN_DAY))
+                            .err())
+                    .contains("which no backup wrote");
+            assertThat(clickledger(
+                                    "backup --dir",
+                                    directory,
+                                    "--out",
+                                    restored.local().node(2).dataDir())
+                            .err())
+                    .contains("which no backup wrote");
+            clickledger("verify", folder.resolve(OPEN_DAY)).succeeded();
+            assertThat(logs(restored.local()))
+                    .contains("GET /v1/archive/{shard}/{name} by admin answered 200: name attempts-click-0");
+            assertThat(logs(LocalCluster.open(folder.resolve("old"))))
+                    .contains("GET /v1/backup/shards/{shard}/files/{name} by admin answered 200");
         }
     }
 
@@ -200,6 +235,81 @@ class BackupAndRestoreTest {
         } finally {
             Files.write(file, sound);
         }
+    }
+
+    @Test
+    void aUrlIsNotTakenForAFolder() {
+        Command backup = clickledger("backup --out s3://bucket/backups --dir", folder.resolve("old"));
+        assertThat(backup.exitCode()).isEqualTo(2);
+        assertThat(backup.err()).contains("'s3://bucket/backups' is a URL");
+    }
+
+    @Test
+    void aClusterWhoseAdminTokenIsKeptElsewhereIsNotCreatedOver(@TempDir Path out) throws IOException {
+        clickledger("restore --from", backups, "--dir", out, "--port", Ports.free())
+                .succeeded();
+        Files.delete(out.resolve("admin.token"));
+        byte[] identity = Files.readAllBytes(out.resolve("node-1/config/cluster.def"));
+
+        assertThat(clickledger("restore --from", backups, "--dir", out, "--port", Ports.free())
+                        .err())
+                .contains("no admin.token");
+        assertThat(out.resolve("node-1/config/cluster.def")).hasBinaryContent(identity);
+    }
+
+    private static String logs(LocalCluster cluster) throws IOException {
+        StringBuilder all = new StringBuilder();
+        for (LocalNode node : cluster.nodes()) {
+            all.append(Files.readString(node.logFile()));
+        }
+        return all.toString();
+    }
+
+    private static void changeRules(ManualCluster old, int rule) {
+        Map<String, Object> terms = Map.of(
+                "advertiser_id", RULED_ADVERTISERS.get(rule % RULED_ADVERTISERS.size()),
+                "from", FIRST_NOON.toString(),
+                "to", FIRST_NOON.plusSeconds(60).toString());
+        eventually().until(() -> old.node(1).post("/v1/rules", terms).status() == 200);
+        if (rule > RULES_AT_ONCE) {
+            String path = "/v1/rules/" + (rule - RULES_AT_ONCE) + "/retract";
+            eventually().until(() -> old.node(1).post(path, Map.of()).status() == 200);
+        }
+    }
+
+    /** Returns how many clicks the rules keep void. */
+    private static long assertRulesAgreeWithTheirVoids(Api api, Instant completeThrough) {
+        List<JsonNode> rules = eventually()
+                .until(
+                        () -> api.list("/v1/rules", "rules", 1000),
+                        all -> all.stream().allMatch(rule -> !row(rule, "state").matches("applying|retracting")));
+        for (String act : List.of("created_at", "retracted_at")) {
+            assertThat(idsOfRules(rules, act, completeThrough))
+                    .as(act)
+                    .isEqualTo(idsOfRules(oldRules, act, completeThrough));
+        }
+        List<JsonNode> standing =
+                rules.stream().filter(rule -> !rule.hasNonNull("retracted_at")).toList();
+        assertThat(standing)
+                .isNotEmpty()
+                .allMatch(rule -> row(rule, "voided_clicks").equals("1"));
+        for (int advertiser : RULED_ADVERTISERS) {
+            assertThat(api.read("/v1/clicks?click_id=ruled-" + advertiser + "&event_time=" + FIRST_NOON)
+                            .required("void")
+                            .asBoolean())
+                    .as("the click of advertiser %d is void", advertiser)
+                    .isEqualTo(standing.stream()
+                            .anyMatch(rule -> row(rule, "advertiser_id").equals("" + advertiser)));
+        }
+        return standing.size();
+    }
+
+    private static List<String> idsOfRules(List<JsonNode> rules, String act, Instant before) {
+        return rules.stream()
+                .filter(rule ->
+                        rule.hasNonNull(act) && Instant.parse(row(rule, act)).isBefore(before))
+                .map(rule -> row(rule, "rule_id"))
+                .toList();
     }
 
     /** What was confirmed before the gap must be known; the rest may be, and either way counts once. */

@@ -78,9 +78,9 @@ class BillingCommandsTest {
         assertThat(lines).hasSize(15);
         assertThat(lines.getFirst())
                 .isEqualTo(
-                        "type,period,number,advertiser_id,currency,clicks,voided,cost_micros,rounding_micros,amount_due,amount,rows");
+                        "type,period,number,advertiser_id,currency,clicks,voided,cost_micros,rounding_micros,amount_due,amount,rows,series");
         assertThat(lines.get(13)).startsWith("invoice,2027-01-05,13,");
-        assertThat(lines.getLast()).isEqualTo("total,2027-01-05,,,USD,24,0,3060000,-60000,300,3.00,13");
+        assertThat(lines.getLast()).isEqualTo("total,2027-01-05,,,USD,24,0,3060000,-60000,300,3.00,13," + series(api));
         for (int node = 1; node <= ManualCluster.NODES; node++) {
             assertThat(cluster.node(node)
                             .get("/v1/periods/2027-01-05/invoices.csv")
@@ -89,7 +89,7 @@ class BillingCommandsTest {
         }
 
         assertThat(run("invoice export 2027-01-06").out())
-                .contains("invoice,2027-01-06,14,17,USD,1,1,-140000,0,-14,-0.14,\r\n");
+                .contains("invoice,2027-01-06,14,17,USD,1,1,-140000,0,-14,-0.14,," + series(api) + "\r\n");
         List<JsonNode> ndjson = run("invoice export 2027-01-06 --lines --format ndjson")
                 .out()
                 .lines()
@@ -232,5 +232,9 @@ class BillingCommandsTest {
 
     private static Command run(String words) {
         return clickledger(words, "--dir", directory.resolve("cluster")).succeeded();
+    }
+
+    private static String series(Api api) {
+        return api.read("/v1/status").get("cluster_id").stringValue().substring(0, 8);
     }
 }

@@ -1,6 +1,5 @@
 package clickledger.contract;
 
-import clickledger.cli.local.Launch;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.row;
 import static clickledger.contract.Api.rows;
@@ -9,6 +8,7 @@ import static clickledger.contract.ManualCluster.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cli.local.Launch;
 import clickledger.support.Command;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,7 +86,8 @@ class TokenContractTest {
             assertThat(token(1, "revoke", "ops", "--token-file", file)).contains("ops is the last operator token");
 
             Command.run(directory, "nodes", "add", "--token-file", file).succeeded();
-            eventually().until(() -> cluster.node(4).as(operator).get("/v1/whoami").status() == 200);
+            eventually()
+                    .until(() -> cluster.node(4).as(operator).get("/v1/whoami").status() == 200);
             assertThat(cluster.node(4).get("/v1/whoami").status()).isEqualTo(401);
 
             cluster.local().kill();

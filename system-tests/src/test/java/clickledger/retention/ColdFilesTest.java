@@ -71,8 +71,7 @@ class ColdFilesTest {
 
     @Test
     void oldArchiveAndLedgerFilesMoveAndRecentOnesStay() {
-        eventually(() ->
-                assertThat(files(cold("node-1/ledger-0"), "*")).isNotEmpty());
+        eventually(() -> assertThat(files(cold("node-1/ledger-0"), "*")).isNotEmpty());
         assertThat(files(cold("node-1/click-0"), "*")).hasSize(1);
         eventually(() -> assertThat(files(clickFiles(cluster.config(1)), "attempts-*"))
                 .filteredOn(file -> Files.isRegularFile(file, NOFOLLOW_LINKS))
@@ -130,7 +129,9 @@ class ColdFilesTest {
     }
 
     private static Path cold(String path) {
-        return folder.resolve("cold").resolve(cluster.config(1).spec().clusterId()).resolve(path);
+        return folder.resolve("cold")
+                .resolve(cluster.config(1).spec().clusterId())
+                .resolve(path);
     }
 
     private static Path clickFiles(NodeConfig config) {

@@ -61,7 +61,8 @@ record Showcase(JsonNode invoice, List<JsonNode> revisions) {
 
     private void printInvoice(Output output) {
         output.line(
-                "%nInvoice %s to advertiser %s for %s", text(invoice, "number"), ADVERTISER, text(invoice, "period"));
+                "%nInvoice %s to advertiser %s for %s, series %s",
+                text(invoice, "number"), ADVERTISER, text(invoice, "period"), text(invoice, "series"));
         String row = "  %8s  %-10s  %9s  %16s";
         output.line(row, "ad", "day", "clicks", "cost");
         for (JsonNode line : invoice.required("lines")) {

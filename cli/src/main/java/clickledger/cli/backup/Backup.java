@@ -7,6 +7,7 @@ import clickledger.cluster.backup.BackedUpFiles;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.config.ConfigException;
 import clickledger.core.backup.Snapshot;
+import clickledger.core.control.ControlSnapshot;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
@@ -85,13 +86,14 @@ final class Backup {
     private Snapshot fittingSnapshot(ClusterSpec spec) throws IOException {
         for (int round = 1; ; round++) {
             Map<ShardId, Checkpoint> taken = new ConcurrentHashMap<>();
-            Optional<String> problem = takeAll(spec, ShardId.Kind.CONTROL, taken);
+            Checkpoint controlBefore = new ShardSource(client, ShardId.CONTROL).takeCheckpoint();
+            Optional<String> problem;
             try {
-                problem = problem.isPresent() ? problem : takeAll(spec, ShardId.Kind.LEDGER, taken);
-                problem = problem.isPresent() ? problem : takeAll(spec, ShardId.Kind.CLICK, taken);
+                problem = takeAll(spec, ShardId.Kind.LEDGER, taken).or(() -> takeAll(spec, ShardId.Kind.CLICK, taken));
             } finally {
                 hold(0);
             }
+            problem = problem.or(() -> takeControl(spec, controlBefore, taken));
             if (problem.isEmpty()) {
                 Snapshot snapshot = new Snapshot(
                         spec, spec.allShards().stream().map(taken::get).toList());
@@ -115,13 +117,20 @@ final class Backup {
     }
 
     private Optional<String> takeOne(ShardId shard, Map<ShardId, Checkpoint> taken) {
-        if (shard.kind() != ShardId.Kind.CONTROL) {
-            hold(HOLD_SECONDS);
-        }
-        ShardSource source = new ShardSource(client, shard);
-        Checkpoint checkpoint = source.awaitCheckpoint(source.requestCheckpoint());
+        hold(HOLD_SECONDS);
+        Checkpoint checkpoint = new ShardSource(client, shard).takeCheckpoint();
         taken.put(shard, checkpoint);
         return copyFiles(shard, checkpoint, false).stream().findFirst();
+    }
+
+    private Optional<String> takeControl(ClusterSpec spec, Checkpoint before, Map<ShardId, Checkpoint> taken) {
+        Checkpoint after = new ShardSource(client, ShardId.CONTROL).takeCheckpoint();
+        Optional<Checkpoint> joined = ControlSnapshot.between(before, after, spec.clickShards());
+        if (joined.isEmpty()) {
+            return Optional.of("a period was sealed meanwhile");
+        }
+        taken.put(ShardId.CONTROL, joined.get());
+        return copyFiles(ShardId.CONTROL, joined.get(), false).stream().findFirst();
     }
 
     private static <R> List<R> forEach(List<ShardId> shards, Function<ShardId, R> work) {

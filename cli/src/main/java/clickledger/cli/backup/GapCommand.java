@@ -4,6 +4,7 @@ import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,17 @@ public final class GapCommand implements Callable<Integer> {
         output.line(
                 "Restored from cluster %s. Clicks and verdicts that it confirmed from %s on may be missing.",
                 gap.required("old_cluster_id").stringValue(), through);
+        List<String> superseded = gap.required("superseded_periods")
+                .valueStream()
+                .map(JsonNode::stringValue)
+                .toList();
+        output.line(
+                "Invoices from %s on have the series %s, and supersede any of another series for the same period.",
+                gap.required("first_period").stringValue(),
+                gap.required("series").stringValue());
+        if (!superseded.isEmpty()) {
+            output.line("The old cluster may have issued such invoices for %s.", String.join(", ", superseded));
+        }
         String acceptedBy = gap.path("accepted_by").stringValue(null);
         if (acceptedBy == null) {
             output.line(

@@ -39,14 +39,11 @@ record ShardSource(ClickLedgerClient client, ShardId shard) {
                 .findFirst();
     }
 
-    /** Has a checkpoint taken, and returns its index. */
-    long requestCheckpoint() {
-        return client.postRepeatable(path("/checkpoint"), Map.of())
+    /** A checkpoint that holds all that the shard had stored before the call. */
+    Checkpoint takeCheckpoint() {
+        long minIndex = client.postRepeatable(path("/checkpoint"), Map.of())
                 .required("index")
                 .asLong();
-    }
-
-    Checkpoint awaitCheckpoint(long minIndex) {
         List<Checkpoint> found = new ArrayList<>();
         if (!Polling.until(
                 CHECKPOINT_LIMIT,

@@ -33,14 +33,15 @@ public final class Wording {
         BigDecimal due = new BigDecimal(
                 invoice.get("amount_due").bigIntegerValue(),
                 Currency.getInstance(currency).getDefaultFractionDigits());
-        return "invoice %s of %s for advertiser %s: %s; due %s %s"
+        return "invoice %s of %s for advertiser %s: %s; due %s %s; series %s"
                 .formatted(
                         text(invoice, "number"),
                         text(invoice, "period"),
                         text(invoice, "advertiser_id"),
                         figures(invoice),
                         Money.format(due),
-                        currency);
+                        currency,
+                        text(invoice, "series"));
     }
 
     static String line(JsonNode line) {

@@ -1,6 +1,5 @@
 package clickledger.cli.members;
 
-import clickledger.server.admin.auth.SeenTokens;
 import static clickledger.cli.members.NodeProgress.text;
 
 import clickledger.cli.api.ClusterOptions;
@@ -16,6 +15,7 @@ import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
+import clickledger.server.admin.auth.SeenTokens;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package clickledger.cli.members;
 
-import java.util.Map;
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.CreationOptions;
 import clickledger.cli.node.Founding;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

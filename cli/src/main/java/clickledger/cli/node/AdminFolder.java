@@ -1,17 +1,17 @@
 package clickledger.cli.node;
 
-import clickledger.cluster.config.Setting;
-import clickledger.cluster.config.Settings;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.config.Settings;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

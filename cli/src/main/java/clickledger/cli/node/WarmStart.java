@@ -93,7 +93,8 @@ public record WarmStart(Path file) {
 
     /** Deletes this build's cache, and those that other builds left. Running nodes don't mind. */
     public void delete() throws IOException {
-        try (DirectoryStream<Path> caches = Files.newDirectoryStream(file.getParent(), "node-" + "[0-9a-f]".repeat(KEY_DIGITS) + SUFFIX)) {
+        try (DirectoryStream<Path> caches =
+                Files.newDirectoryStream(file.getParent(), "node-" + "[0-9a-f]".repeat(KEY_DIGITS) + SUFFIX)) {
             for (Path cache : caches) {
                 Files.delete(cache);
             }

@@ -14,10 +14,12 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's files in a backup. Each name starts with the file's size and checksum, because two replicas, or one at two
@@ -29,12 +31,17 @@ public final class BackedUpFiles implements AutoCloseable {
         void writeTo(OutputStream out) throws IOException;
     }
 
+    private static final Pattern OWN_NAME = Pattern.compile("\\d+-[0-9a-f]{8}-.+");
+
     private final Path directory;
-    private final DiskFileStore store;
+    private @Nullable DiskFileStore opened;
 
     BackedUpFiles(Path directory) {
         this.directory = directory;
-        store = new DiskFileStore(directory);
+    }
+
+    static boolean isOwn(String name) {
+        return OWN_NAME.matcher(name).matches();
     }
 
     /** Without {@code readThrough} it trusts a file that has the right size. */
@@ -51,7 +58,7 @@ public final class BackedUpFiles implements AutoCloseable {
 
     /** The file appears only if the source gives exactly its bytes. */
     public void add(FileRef file, Source source) throws IOException {
-        try (FileStore.Sink sink = store.create(stored(file).name())) {
+        try (FileStore.Sink sink = store().create(stored(file).name())) {
             copyChecked(file, source, sink);
             sink.finish();
         }
@@ -71,7 +78,7 @@ public final class BackedUpFiles implements AutoCloseable {
     /** The files that the given parts name. The parts must be here. */
     public List<FileRef> namedBy(List<FileRef> files) {
         return files.stream()
-                .flatMap(file -> CheckpointPart.namedBy(store, stored(file)).stream())
+                .flatMap(file -> CheckpointPart.namedBy(store(), stored(file)).stream())
                 .toList();
     }
 
@@ -79,12 +86,24 @@ public final class BackedUpFiles implements AutoCloseable {
         Set<String> needed = Stream.concat(files.stream(), namedBy(files).stream())
                 .map(file -> stored(file).name())
                 .collect(Collectors.toSet());
-        store.list().stream().filter(name -> !needed.contains(name)).forEach(store::delete);
+        store().list().stream()
+                .filter(name -> isOwn(name) && !needed.contains(name))
+                .forEach(store()::delete);
     }
 
     @Override
     public void close() {
-        store.close();
+        if (opened != null) {
+            opened.close();
+        }
+    }
+
+    /** Opening it discards drafts, which a restore must not do to a backup that runs meanwhile. */
+    private DiskFileStore store() {
+        if (opened == null) {
+            opened = new DiskFileStore(directory);
+        }
+        return opened;
     }
 
     private void copyChecked(FileRef file, Source source, OutputStream out) throws IOException {

@@ -9,27 +9,41 @@ import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.Durable;
 import java.io.Closeable;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The backups of one cluster: numbered snapshots, and a folder for each shard with the files that they share. */
 public record BackupFolder(Path directory) {
     private static final int FORMAT = 1;
     private static final String SUFFIX = ".snapshot";
+    private static final String LOCK = "lock";
+    private static final Pattern SHARD_FOLDER = Pattern.compile("(click|ledger|control)-\\d+");
+    /** The root of a new disk has {@code lost+found}. */
+    private static final Set<String> BEFORE_THE_FIRST_SNAPSHOT = Set.of(LOCK, "lost+found", "000001.snapshot.draft");
 
-    /** Creates the folder if need be, readable by its owner alone, and keeps any other backup out until closed. */
+    /**
+     * Creates the folder if need be, readable by its owner alone, and keeps any other backup out until closed. It refuses
+     * a folder that is in use for something else.
+     */
     public Closeable lock() throws IOException {
         if (!Files.exists(directory)) {
             Durable.createDirectories(directory);
             Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
         }
-        FileChannel channel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+        if (snapshots().isEmpty()) {
+            requireOnlyOwnFiles();
+        }
+        FileChannel channel = FileChannel.open(directory.resolve(LOCK), CREATE, WRITE);
         if (channel.tryLock() == null) {
             channel.close();
             throw new ConfigException("another backup is writing to " + directory);
@@ -42,13 +56,12 @@ public record BackupFolder(Path directory) {
         if (!Files.isDirectory(directory)) {
             return List.of();
         }
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.matches("\\d+\\" + SUFFIX))
-                    .map(name -> name.replace(SUFFIX, ""))
-                    .sorted()
-                    .toList();
-        }
+        return list(directory).stream()
+                .map(file -> file.getFileName().toString())
+                .filter(name -> name.matches("\\d{6,}\\" + SUFFIX))
+                .map(name -> name.replace(SUFFIX, ""))
+                .sorted(Comparator.comparing(BigInteger::new))
+                .toList();
     }
 
     public String newest() throws IOException {
@@ -90,6 +103,28 @@ public record BackupFolder(Path directory) {
                         .distinct()
                         .toList());
             }
+        }
+    }
+
+    /** An interrupted first backup has left files, and the next goes on from them. */
+    private void requireOnlyOwnFiles() throws IOException {
+        for (Path entry : list(directory)) {
+            String name = entry.getFileName().toString();
+            boolean own = (SHARD_FOLDER.matcher(name).matches() && Files.isDirectory(entry))
+                    ? list(entry).stream()
+                            .allMatch(file ->
+                                    BackedUpFiles.isOwn(file.getFileName().toString()))
+                    : BEFORE_THE_FIRST_SNAPSHOT.contains(name);
+            if (!own) {
+                throw new ConfigException(directory + " holds " + name
+                        + ", which no backup wrote; give a new or empty folder, or one with this cluster's backups");
+            }
+        }
+    }
+
+    private static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.sorted().toList();
         }
     }
 

@@ -5,18 +5,13 @@ import clickledger.storage.disk.DirectFile;
 import clickledger.storage.disk.Durable;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.io.StringReader;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Properties;
-import java.util.stream.Collectors;
 
 /**
  * One node's configuration folder: the cluster's definition and the node's own settings. It is kept apart from the

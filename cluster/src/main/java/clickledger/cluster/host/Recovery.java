@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.storage.disk.ColdFolder;
 import clickledger.cluster.identity.Mark;
 import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.identity.PeerId;
@@ -12,6 +11,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.ColdFolder;
 import clickledger.storage.disk.DiskFileStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -179,8 +179,10 @@ final class Recovery {
         boolean readAll = !suspects.isEmpty() && Elapsed.nowMs() < distrustedUntilMs;
         Deque<FileRef> unchecked = new ArrayDeque<>(manifest == null ? List.of() : manifest.files());
         for (FileRef file = unchecked.poll(); file != null; file = unchecked.poll()) {
-            boolean readThrough =
-                    suspects.remove(file.name()) || readAll || ColdFolder.isUnvouched(folder.files().resolve(file.name())) || file.name().endsWith(CheckpointPart.SUFFIX);
+            boolean readThrough = suspects.remove(file.name())
+                    || readAll
+                    || ColdFolder.isUnvouched(folder.files().resolve(file.name()))
+                    || file.name().endsWith(CheckpointPart.SUFFIX);
             boolean sound = readThrough ? folder.holdsIntact(file, pace) : folder.hasSizeOf(file);
             if (!sound) {
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());

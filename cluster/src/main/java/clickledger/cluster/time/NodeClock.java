@@ -199,10 +199,10 @@ public final class NodeClock {
     }
 
     private void pull(long toMs, long elapsedMs) {
-        long byMs = Math.min(toMs - elapsedMs, majorityWallOffsetMs) - offsetMs;
-        if (byMs > 0) {
-            offsetMs += byMs;
-            leaptMs += byMs;
+        long toOffsetMs = Math.min(toMs - elapsedMs, majorityWallOffsetMs);
+        if (toOffsetMs > offsetMs) {
+            leaptMs += toOffsetMs - offsetMs;
+            offsetMs = toOffsetMs;
         }
     }
 
@@ -243,7 +243,7 @@ public final class NodeClock {
         window = window.after(mostMs * SLEW_EVERY_MS);
         steadyWallOffsetMs += Math.clamp(majorityWallOffsetMs - steadyWallOffsetMs, -mostMs, mostMs);
         if (state == State.RUNNING) {
-            offsetMs += Math.clamp(majorityWallOffsetMs - offsetMs, -mostMs, mostMs);
+            offsetMs = Math.clamp(majorityWallOffsetMs, offsetMs - mostMs, offsetMs + mostMs);
         }
     }
 

@@ -77,7 +77,7 @@ class NodeClockTest {
     @Test
     void smallStepsDoNotAddUpEvenWithRestartsInTurn() {
         for (int step = 1; step <= 30; step++) {
-            clocks.setAllWallErrors(step * 4 * MINUTE);
+            clocks.setAllWallErrors(4 * MINUTE * step);
             Box restarted = clocks.box(step % 3 + 1);
             restarted.stop();
             clocks.run(20 * SECOND);
@@ -193,9 +193,11 @@ class NodeClockTest {
             long startMs = clocks.trueMs;
             for (int step = 0; step < 20; step++) {
                 misbehave(random);
-                clocks.run(random.nextLong(500, 20 * SECOND), () -> assertThat(clocks.boxes)
-                        .as("seed %d", seed)
-                        .allMatch(box -> box.nowMs().orElse(0) <= clocks.trueMs + slewedAtMostMs(startMs)));
+                clocks.run(
+                        random.nextLong(500, 20 * SECOND),
+                        () -> assertThat(clocks.boxes)
+                                .as("seed %d", seed)
+                                .allMatch(box -> box.nowMs().orElse(0) <= clocks.trueMs + slewedAtMostMs(startMs)));
             }
             clocks.setAllWallErrors(0);
             clocks.boxes.forEach(box -> box.cutOff = false);

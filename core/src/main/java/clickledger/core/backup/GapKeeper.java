@@ -6,31 +6,54 @@ import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a restored cluster's {@link Gap}. A restore writes it into the control shard's first checkpoint. */
 public final class GapKeeper implements Concern {
     public static final String NAME = "gap";
 
-    private record Saved(@Nullable Gap gap) {}
+    /** @param earlier the accepted gaps of the clusters that this one descends from */
+    private record Saved(@Nullable Gap gap, @Nullable List<Gap> earlier) {}
 
     private final ControlContext control;
+    private final LongSupplier nowMs;
+    private final List<Gap> earlier;
     private @Nullable Gap gap;
 
-    public GapKeeper(ControlContext control, byte @Nullable [] saved) {
+    public GapKeeper(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs) {
         this.control = control;
-        gap = load(saved);
+        this.nowMs = nowMs;
+        Saved loaded = load(saved);
+        gap = loaded.gap();
+        earlier = Objects.requireNonNullElse(loaded.earlier(), List.of());
     }
 
     /** The state after a restore. If the old cluster had a gap that nobody accepted, the new gap covers that too. */
     public static byte[] restored(byte @Nullable [] saved, Snapshot snapshot) {
-        Gap earlier = load(saved);
-        long throughMs = earlier == null || earlier.acceptedBy() != null
-                ? snapshot.completeThroughMs()
-                : earlier.completeThroughMs();
-        return Wire.encode(new Saved(new Gap(snapshot.spec().clusterId(), throughMs, null)));
+        Saved old = load(saved);
+        List<Gap> accepted = new ArrayList<>(Objects.requireNonNullElse(old.earlier(), List.of()));
+        Gap last = old.gap();
+        long throughMs = snapshot.completeThroughMs();
+        if (last != null && last.acceptedBy() == null) {
+            throughMs = last.completeThroughMs();
+        } else if (last != null) {
+            accepted.add(last);
+        }
+        return Wire.encode(new Saved(new Gap(snapshot.spec().clusterId(), throughMs, null, null), accepted));
+    }
+
+    /** For the seal of a period that is still unsealed: the accepted gaps for which it may lack something, oldest first. */
+    public List<Gap> gapsOf(int period) {
+        return Stream.concat(earlier.stream(), Stream.ofNullable(gap))
+                .filter(each -> each.reaches(period, control.replica().spec().calendar()))
+                .toList();
     }
 
     /** What sealing has to wait for, if anything. */
@@ -50,7 +73,7 @@ public final class GapKeeper implements Concern {
 
     @Override
     public byte[] state() {
-        return Wire.encode(new Saved(gap));
+        return Wire.encode(new Saved(gap, earlier));
     }
 
     @Override
@@ -67,7 +90,7 @@ public final class GapKeeper implements Concern {
         if (accept.completeThroughMs() != open.completeThroughMs()) {
             throw new Refusal(Refusal.Code.CONFLICT, "that is not the time up to which the backup is complete");
         }
-        return new Gap(open.oldClusterId(), open.completeThroughMs(), accept.by());
+        return new Gap(open.oldClusterId(), open.completeThroughMs(), accept.by(), nowMs.getAsLong());
     }
 
     private Gap requireGap() {
@@ -77,7 +100,7 @@ public final class GapKeeper implements Concern {
         return gap;
     }
 
-    private static @Nullable Gap load(byte @Nullable [] saved) {
-        return saved == null ? null : Wire.decode(saved, Saved.class).gap();
+    private static Saved load(byte @Nullable [] saved) {
+        return saved == null ? new Saved(null, List.of()) : Wire.decode(saved, Saved.class);
     }
 }

@@ -11,7 +11,8 @@ import java.util.Optional;
 
 /**
  * One checkpoint of every shard, from which a whole cluster can start. They must be taken in the order control, ledger,
- * click, so that nothing in one rests on what a later one lacks.
+ * click and control again, so that nothing in one rests on what a later one lacks. The two of the control shard are
+ * then joined into one.
  *
  * @param checkpoints in the order of {@link ClusterSpec#allShards}
  */
@@ -20,7 +21,7 @@ public record Snapshot(ClusterSpec spec, List<Checkpoint> checkpoints) {
         return checkpoints.get(spec.allShards().indexOf(shard));
     }
 
-    /** Every attempt and verdict that was stamped before this time is in the snapshot. Some later ones may be. */
+    /** Every attempt, verdict, rule, token and seal from before this time is in the snapshot. Some later ones may be. */
     public long completeThroughMs() {
         return clicks().stream().mapToLong(ClickProgress::stampMs).min().orElseThrow();
     }

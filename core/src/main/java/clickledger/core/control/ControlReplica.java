@@ -29,9 +29,12 @@ public final class ControlReplica implements Replica {
 
     private record Saved(int format, SortedMap<String, byte[]> concerns) {}
 
+    static final String PERIODS = "periods";
+    static final String RULES = "rules";
+
     private static final int FORMAT = 1;
 
-    /** Such an entry changes nothing, but a checkpoint follows it like any other. */
+    /** Such an entry changes nothing, but a checkpoint follows it at once. */
     private static final String NO_CONCERN = "";
 
     private static final long CHECKPOINT_DELAY_MS = 10_000;
@@ -39,6 +42,9 @@ public final class ControlReplica implements Replica {
     private final ReplicaContext context;
     private final SortedMap<String, Concern> concerns = new TreeMap<>();
     private long appliedIndex;
+    private long savedIndex;
+    private long askedIndex;
+    private boolean saving;
     private boolean checkpointPlanned;
 
     /** Its reference is the shard's {@link Replica.Factory}. The concerns' names are stored, and never change. */
@@ -52,9 +58,10 @@ public final class ControlReplica implements Replica {
         this.context = context;
         Map<String, byte[]> saved = checkpoint == null ? Map.of() : load(checkpoint);
         ClusterClock clock = add("clock", saved, ClusterClock::new);
-        GapKeeper gap = add(GapKeeper.NAME, saved, GapKeeper::new);
-        add("periods", saved, (control, state) -> new Periods(control, state, clock, gap::hindrance));
-        add("rules", saved, (control, state) -> new RuleTable(control, state, clock));
+        GapKeeper gap =
+                add(GapKeeper.NAME, saved, (control, state) -> new GapKeeper(control, state, clock::nowMsOrRefuse));
+        add(PERIODS, saved, (control, state) -> new Periods(control, state, clock, gap));
+        add(RULES, saved, (control, state) -> new RuleTable(control, state, clock));
         add("tokens", saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse));
         new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
         saved.keySet().forEach(this::concern);
@@ -74,6 +81,10 @@ public final class ControlReplica implements Replica {
                 ? new SaveCheckpoint.Logged(index)
                 : concern(entry.concern()).apply(entry.body());
         appliedIndex = index;
+        if (entry.concern().equals(NO_CONCERN)) {
+            askedIndex = index;
+            context.loop().execute(this::checkpoint);
+        }
         planCheckpoint();
         return result;
     }
@@ -116,7 +127,7 @@ public final class ControlReplica implements Replica {
         return concern;
     }
 
-    private static Map<String, byte[]> load(Checkpoint checkpoint) {
+    static Map<String, byte[]> load(Checkpoint checkpoint) {
         Saved saved = Wire.decode(checkpoint.state(), Saved.class);
         FormatVersion.require("the control checkpoint", saved.format(), FORMAT);
         return saved.concerns();
@@ -125,18 +136,28 @@ public final class ControlReplica implements Replica {
     private void planCheckpoint() {
         if (!checkpointPlanned) {
             checkpointPlanned = true;
-            context.loop().schedule(CHECKPOINT_DELAY_MS, this::checkpoint);
+            context.loop().schedule(CHECKPOINT_DELAY_MS, () -> {
+                checkpointPlanned = false;
+                checkpoint();
+            });
         }
     }
 
     private void checkpoint() {
+        if (saving || savedIndex == appliedIndex) {
+            return;
+        }
+        saving = true;
         SortedMap<String, byte[]> states = new TreeMap<>();
         concerns.forEach((name, concern) -> states.put(name, concern.state()));
         long index = appliedIndex;
         context.save(new Checkpoint(index, Wire.encode(new Saved(FORMAT, states)), List.of()))
                 .whenComplete((_, failure) -> {
-                    checkpointPlanned = false;
-                    if (failure != null || appliedIndex > index) {
+                    saving = false;
+                    savedIndex = failure == null ? index : savedIndex;
+                    if (askedIndex > index) {
+                        checkpoint();
+                    } else if (appliedIndex > savedIndex) {
                         planCheckpoint();
                     }
                 });

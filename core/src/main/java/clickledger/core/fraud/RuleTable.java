@@ -30,9 +30,17 @@ public final class RuleTable implements Concern {
     /** Takes effect only if {@code work} is the rule's next step. */
     record Stepped(long id, Outcome outcome, Work work) implements Entry {}
 
-    record Stored(String key, Rule rule, Work work) {}
+    record Stored(String key, Rule rule, Work work) {
+        /** The rule before its first step. */
+        static Stored created(String key, Rule rule, int clickShards) {
+            return new Stored(
+                    key,
+                    new Rule(rule.id(), rule.terms(), rule.created(), null, Outcome.NEW),
+                    new Work(0, Pass.beforeFirst(clickShards), List.of(), List.of()));
+        }
+    }
 
-    private record Saved(List<Stored> rules) {}
+    record Saved(List<Stored> rules) {}
 
     private static final int MAX_RULES = 100_000;
 
@@ -136,8 +144,8 @@ public final class RuleTable implements Concern {
                 .filter(rule -> rule.terms().maxClicksPerMinute() != null)
                 .count();
         if (rules.size() == MAX_RULES
-                || voiding.size() == MAX_VOIDING
-                || (entry.terms().maxClicksPerMinute() != null && withLimit == MAX_VOIDING_WITH_LIMIT)) {
+                || voiding.size() >= MAX_VOIDING
+                || (entry.terms().maxClicksPerMinute() != null && withLimit >= MAX_VOIDING_WITH_LIMIT)) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
                     "a cluster holds " + MAX_RULES + " rules, of which " + MAX_VOIDING
@@ -145,8 +153,7 @@ public final class RuleTable implements Concern {
                             + " of them with max_clicks_per_minute");
         }
         Rule rule = new Rule(rules.size() + 1L, entry.terms(), entry.act(), null, Outcome.NEW);
-        Pass pass = Pass.beforeFirst(control.replica().spec().clickShards());
-        rules.add(new Stored(entry.key(), rule, new Work(0, pass, List.of(), List.of())));
+        rules.add(Stored.created(entry.key(), rule, control.replica().spec().clickShards()));
         runIfUnfinished(rule);
         return rule;
     }

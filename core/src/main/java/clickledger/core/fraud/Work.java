@@ -12,6 +12,10 @@ import java.util.List;
  * @param outbox for each click shard, the clicks whose voids may not be stored yet; or empty
  */
 record Work(long step, Pass pass, List<Long> voidsFrom, List<List<ClickKey>> outbox) {
+    Work withVoidsFrom(List<Long> positions) {
+        return new Work(step, pass, positions, outbox);
+    }
+
     Work next() {
         return new Work(step + 1, pass, voidsFrom, outbox);
     }

@@ -25,11 +25,18 @@ public record ClusterSpec(
         long hashKey,
         int segmentRows) {
 
+    private static final int SERIES_LENGTH = 8;
+
     /** Which ads a click shard sums before it sends them to the ledger. */
     public enum Salting {
         HOT,
         ALL,
         NONE
+    }
+
+    /** The series of the invoices that a cluster issues. A restore makes a new cluster, and so starts a new series. */
+    public static String seriesOf(String clusterId) {
+        return clusterId.substring(0, Math.min(SERIES_LENGTH, clusterId.length()));
     }
 
     public int firstPeriod() {

@@ -1,5 +1,6 @@
 package clickledger.core.sealing;
 
+import clickledger.core.backup.GapKeeper;
 import clickledger.core.io.Wire;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
@@ -13,9 +14,7 @@ import clickledger.core.time.ClusterClock;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,14 +27,13 @@ public final class Periods implements Concern {
     private final ControlContext control;
     private final ClusterSpec spec;
     private final ClusterClock clock;
-    private final Supplier<Optional<String>> hindrance;
+    private final GapKeeper gaps;
     private final List<Seal> seals = new ArrayList<>();
     private @Nullable Sealer sealer;
 
-    /** No period starts to seal while {@code hindrance} names something to wait for. */
-    public Periods(
-            ControlContext control, byte @Nullable [] saved, ClusterClock clock, Supplier<Optional<String>> hindrance) {
-        this.hindrance = hindrance;
+    /** No period starts to seal while a restore's gap is not accepted. */
+    public Periods(ControlContext control, byte @Nullable [] saved, ClusterClock clock, GapKeeper gaps) {
+        this.gaps = gaps;
         this.control = control;
         this.spec = control.replica().spec();
         this.clock = clock;
@@ -66,6 +64,7 @@ public final class Periods implements Concern {
         return switch (request) {
             case GetPeriod(int period) -> control.read(() -> status(period));
             case ListPeriods list -> control.read(() -> page(list));
+            case GetFirstOwnPeriod _ -> control.read(this::firstOwnPeriod);
             default -> null;
         };
     }
@@ -76,7 +75,7 @@ public final class Periods implements Concern {
             sealer.stop();
         }
         sealer = leading
-                ? new Sealer(control, clock, hindrance, firstUnsealed(), seals.isEmpty() ? null : seals.getLast())
+                ? new Sealer(control, clock, gaps, firstUnsealed(), seals.isEmpty() ? null : seals.getLast())
                 : null;
         if (sealer != null) {
             control.replica().loop().execute(sealer::start);
@@ -111,6 +110,13 @@ public final class Periods implements Concern {
                 ? sealer.waitingFor()
                 : List.of("the seal of " + BillingCalendar.name(firstUnsealed()));
         return new PeriodStatus(period, State.CLOSING, waitingFor, null);
+    }
+
+    private GetFirstOwnPeriod.Found firstOwnPeriod() {
+        long restored = seals.stream()
+                .takeWhile(seal -> !seal.clusterId().equals(spec.clusterId()))
+                .count();
+        return new GetFirstOwnPeriod.Found(spec.firstPeriod() + (int) restored);
     }
 
     private int today() {

@@ -2,6 +2,7 @@ package clickledger.core.sealing;
 
 import static clickledger.core.replica.Futures.each;
 
+import clickledger.core.backup.GapKeeper;
 import clickledger.core.ledger.Sealing.ClosePeriod;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.Sealing.PartitionSums;
@@ -15,9 +16,7 @@ import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.time.ClusterClock;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +35,7 @@ final class Sealer {
     private final ControlContext control;
     private final ReplicaContext context;
     private final ClusterClock clock;
-    private final Supplier<Optional<String>> hindrance;
+    private final GapKeeper gaps;
     private final int period;
     private final @Nullable Seal previous;
     private final Waits waits;
@@ -46,13 +45,8 @@ final class Sealer {
     private boolean prepared;
     private boolean stopped;
 
-    Sealer(
-            ControlContext control,
-            ClusterClock clock,
-            Supplier<Optional<String>> hindrance,
-            int period,
-            @Nullable Seal previous) {
-        this.hindrance = hindrance;
+    Sealer(ControlContext control, ClusterClock clock, GapKeeper gaps, int period, @Nullable Seal previous) {
+        this.gaps = gaps;
         this.control = control;
         this.context = control.replica();
         this.clock = clock;
@@ -73,7 +67,7 @@ final class Sealer {
         }
         BillingCalendar calendar = context.spec().calendar();
         long leftMs = calendar.cutMs(period) - clock.nowMs().orElse(0);
-        if (leftMs <= 0 && hindrance.get().isEmpty()) {
+        if (leftMs <= 0 && gaps.hindrance().isEmpty()) {
             waits.until("the recount and the ledger to agree", this::round);
             return;
         }
@@ -91,7 +85,7 @@ final class Sealer {
 
     List<String> waitingFor() {
         List<String> steps = waits.describe();
-        return steps.isEmpty() ? List.of(hindrance.get().orElse("the recount to start")) : steps;
+        return steps.isEmpty() ? List.of(gaps.hindrance().orElse("the recount to start")) : steps;
     }
 
     private CompletableFuture<Object> round() {

@@ -1,6 +1,5 @@
 package clickledger.core.tokens;
 
-import java.util.stream.Stream;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
@@ -20,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The control shard's tokens. Its state is the list of their changes, and its version that list's length. */

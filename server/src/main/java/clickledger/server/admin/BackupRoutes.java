@@ -4,9 +4,12 @@ import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.backup.Gap;
 import clickledger.core.clicks.outbox.HoldBatches;
 import clickledger.core.io.Wire;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetFirstOwnPeriod;
+import clickledger.core.time.GetClusterTime;
 import clickledger.server.http.Call;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
@@ -15,8 +18,10 @@ import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import clickledger.server.http.Values;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps that {@code clickledger backup} takes, and the gap that a restore leaves. All are for operators alone. */
@@ -34,10 +39,17 @@ public final class BackupRoutes {
 
     record Hold(@Nullable Long seconds) {}
 
+    /**
+     * @param series of the invoices that this cluster issues, from {@code firstPeriod} on
+     * @param supersededPeriods those of them that the old cluster may have invoiced too
+     */
     record GapView(
             String oldClusterId,
             Instant completeThrough,
-            @Nullable String acceptedBy) {}
+            @Nullable String acceptedBy,
+            String series,
+            LocalDate firstPeriod,
+            List<LocalDate> supersededPeriods) {}
 
     record Acceptance(@Nullable String completeThrough) {}
 
@@ -64,11 +76,11 @@ public final class BackupRoutes {
                                 call -> node.ask(shard(call), new SaveCheckpoint())
                                         .thenApply(logged -> new Logged(logged.index()))),
                 Route.get(SHARD + "/checkpoint", "One replica's latest checkpoint")
-.audited()
+                        .audited()
                         .query(NODE)
                         .to(CBOR, call -> replica(call).checkpoint().thenApply(BackupRoutes::cbor)),
                 Route.get(SHARD + "/files/{name}", "One mebibyte of a file that a checkpoint names")
-.audited()
+                        .audited()
                         .query(
                                 NODE,
                                 Parameter.required("size", "The whole file's size in bytes."),
@@ -77,7 +89,7 @@ public final class BackupRoutes {
                 Route.get("/v1/gap", "Up to when a restored cluster is complete")
                         .json(
                                 GapView.class,
-                                _ -> node.ask(ShardId.CONTROL, new Gap.Read()).thenApply(BackupRoutes::view)),
+                                _ -> node.ask(ShardId.CONTROL, new Gap.Read()).thenCompose(this::view)),
                 Route.post("/v1/gap", "Accept a restored cluster's gap, so that it seals again")
                         .audited()
                         .takes(Acceptance.class)
@@ -113,7 +125,7 @@ public final class BackupRoutes {
         long throughMs = Values.timeMs("complete_through", time);
         call.noteForAudit("complete through " + Instant.ofEpochMilli(throughMs));
         return node.ask(ShardId.CONTROL, new Gap.Accept(throughMs, call.caller().name()))
-                .thenApply(BackupRoutes::view);
+                .thenCompose(this::view);
     }
 
     private RemoteReplica replica(Call call) {
@@ -124,8 +136,25 @@ public final class BackupRoutes {
         return node.shardNamed(call.text("shard"), node.spec().allShards());
     }
 
-    private static GapView view(Gap gap) {
-        return new GapView(gap.oldClusterId(), Instant.ofEpochMilli(gap.completeThroughMs()), gap.acceptedBy());
+    private CompletableFuture<GapView> view(Gap gap) {
+        Long acceptedAtMs = gap.acceptedAtMs();
+        CompletableFuture<Long> oldClusterStoppedByMs = acceptedAtMs != null
+                ? CompletableFuture.completedFuture(acceptedAtMs)
+                : node.ask(ShardId.CONTROL, new GetClusterTime()).thenApply(GetClusterTime.Now::nowMs);
+        return node.ask(ShardId.CONTROL, new GetFirstOwnPeriod())
+                .thenCombine(
+                        oldClusterStoppedByMs,
+                        (first, stoppedByMs) -> new GapView(
+                                gap.oldClusterId(),
+                                Instant.ofEpochMilli(gap.completeThroughMs()),
+                                gap.acceptedBy(),
+                                ClusterSpec.seriesOf(node.spec().clusterId()),
+                                LocalDate.ofEpochDay(first.period()),
+                                IntStream.range(
+                                                first.period(),
+                                                node.spec().calendar().firstUncutPeriod(stoppedByMs))
+                                        .mapToObj(LocalDate::ofEpochDay)
+                                        .toList()));
     }
 
     private static Reply cbor(Object value) {

@@ -62,12 +62,12 @@ public final class AuditRoutes {
                         .allow(Role.FINANCE)
                         .to(Json.CONTENT_TYPE, this::seal),
                 Route.get("/v1/periods/{period}/archive/{shard}", "The files of one click shard that the recount read")
-.audited()
+                        .audited()
                         .allow(Role.FINANCE)
                         .paged()
                         .json(ArchiveFileList.class, this::files),
                 Route.get("/v1/archive/{shard}/{name}", "One Parquet file of a click shard's archive")
-.audited()
+                        .audited()
                         .allow(Role.FINANCE)
                         .query(Parameter.optional(
                                 "copy", "Which replica's copy to send: 0 (the default), 1 and so on."))
@@ -75,7 +75,7 @@ public final class AuditRoutes {
                 Route.get(
                                 "/v1/periods/{period}/ledger/{shard}/{table}",
                                 "One ledger shard's entries, publishes, adjustments, invoices or lines of a sealed period")
-.audited()
+                        .audited()
                         .allow(Role.FINANCE)
                         .paged()
                         .json(TableRows.class, this::table));

@@ -83,7 +83,7 @@ public final class FindingRoutes {
                 Route.get(
                                 "/v1/periods/{period}/conflicts",
                                 "A sealed period's duplicates that differed from their click")
-.audited()
+                        .audited()
                         .allow(Role.FRAUD, Role.FINANCE)
                         .paged()
                         .json(Conflicts.class, call -> {
@@ -92,7 +92,7 @@ public final class FindingRoutes {
                                     .thenApply(next -> new Conflicts(listing.conflicts(), encode(next)));
                         }),
                 Route.get("/v1/periods/{period}/unmatched", "The verdicts that a sealed period reports as unmatched")
-.audited()
+                        .audited()
                         .allow(Role.FRAUD, Role.FINANCE)
                         .paged()
                         .json(UnmatchedVerdicts.class, call -> {

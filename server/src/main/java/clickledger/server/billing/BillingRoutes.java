@@ -56,7 +56,7 @@ public final class BillingRoutes {
     private Route export(String table, Format format, Function<InvoiceExport, Download> rows) {
         String file = table + "." + Values.nameOf(format);
         return Route.get("/v1/periods/{period}/" + file, "All " + table + " of a sealed period, with a control total")
-.audited()
+                .audited()
                 .allow(Role.FINANCE)
                 .to(
                         format.contentType,

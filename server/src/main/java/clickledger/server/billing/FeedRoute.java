@@ -43,7 +43,7 @@ public final class FeedRoute {
 
     public Route route() {
         return Route.get("/v1/feed", "Every ledger entry exactly once, from where a cursor left off")
-.audited()
+                .audited()
                 .allow(Role.FINANCE)
                 .paged()
                 .json(Feed.class, this::feed);

@@ -3,6 +3,7 @@ package clickledger.server.billing;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Page;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.server.http.Csv;
@@ -37,7 +38,8 @@ final class InvoiceExport {
             "rounding_micros",
             "amount_due",
             "amount",
-            "rows");
+            "rows",
+            "series");
     private static final List<String> LINE_COLUMNS = List.of(
             "type",
             "period",
@@ -104,7 +106,8 @@ final class InvoiceExport {
                         roundingMicros,
                         amountDue,
                         amount(amountDue),
-                        rows)));
+                        rows,
+                        ClusterSpec.seriesOf(seal.clusterId()))));
     }
 
     Download lines() {
@@ -147,7 +150,8 @@ final class InvoiceExport {
                 invoice.roundingMicros(),
                 invoice.amountDue(),
                 amount(invoice.amountDue()),
-                null);
+                null,
+                ClusterSpec.seriesOf(seal.clusterId()));
     }
 
     private List<@Nullable Object> row(InvoiceReads.Line line) {

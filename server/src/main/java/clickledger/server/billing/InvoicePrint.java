@@ -11,6 +11,7 @@ import clickledger.core.ledger.InvoiceReads.PriorChangeList;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Reason;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.sealing.Seal;
 import clickledger.server.http.Download;
 import clickledger.server.http.Money;
@@ -119,6 +120,7 @@ final class InvoicePrint {
 
     private Map<String, String> summary() {
         Map<String, String> fields = new HashMap<>();
+        fields.put("series", ClusterSpec.seriesOf(seal.clusterId()));
         fields.put("number", Long.toString(invoice.number()));
         fields.put("advertiser", Long.toString(invoice.advertiserId()));
         fields.put("period", BillingCalendar.name(seal.period()));

@@ -2,6 +2,7 @@ package clickledger.server.billing;
 
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Page;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Role;
@@ -25,8 +26,9 @@ public final class InvoiceRoutes {
     private final NodeServices node;
     private final SealCache seals;
 
-    /** An invoice without its lines. {@code amountDue} is in the currency's minor unit. */
+    /** An invoice without its lines. Its series and number name it together. {@code amountDue} is in the currency's minor unit. */
     public record Invoice(
+            String series,
             long number,
             Id advertiserId,
             LocalDate period,
@@ -37,12 +39,13 @@ public final class InvoiceRoutes {
             BigInteger amountDue,
             BigInteger roundingMicros) {
 
-        public static Invoice of(InvoiceReads.Invoice invoice, String currency) {
+        public static Invoice of(InvoiceReads.Invoice invoice, Seal seal) {
             return new Invoice(
+                    ClusterSpec.seriesOf(seal.clusterId()),
                     invoice.number(),
                     new Id(invoice.advertiserId()),
                     LocalDate.ofEpochDay(invoice.period()),
-                    currency,
+                    seal.currency(),
                     invoice.total().clicks(),
                     invoice.total().voided(),
                     invoice.total().costMicros(),
@@ -81,7 +84,7 @@ public final class InvoiceRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/periods/{period}/invoices", "A sealed period's invoices, in order of number")
-.audited()
+                        .audited()
                         .allow(Role.FINANCE)
                         .paged()
                         .json(Invoices.class, this::invoices),
@@ -96,13 +99,13 @@ public final class InvoiceRoutes {
 
         Page page = LedgerQueries.page(call);
         return seals.of(call.period("period"))
-                .thenCompose(seal -> SealedInvoices.read(node, seal, advertiserId, page))
-                .thenCompose(found -> LedgerQueries.view(
-                        found.lines(),
-                        () -> new InvoiceWithLines(
-                                Invoice.of(found.invoice(), node.spec().currency()),
-                                found.lines().stream().map(Line::of).toList(),
-                                found.nextCursor())));
+                .thenCompose(seal -> SealedInvoices.read(node, seal, advertiserId, page)
+                        .thenCompose(found -> LedgerQueries.view(
+                                found.lines(),
+                                () -> new InvoiceWithLines(
+                                        Invoice.of(found.invoice(), seal),
+                                        found.lines().stream().map(Line::of).toList(),
+                                        found.nextCursor()))));
     }
 
     private CompletableFuture<Invoices> invoices(Call call) {
@@ -133,7 +136,7 @@ public final class InvoiceRoutes {
         InvoiceReads.ListInvoices read = new InvoiceReads.ListInvoices(
                 seal.period(), close.firstInvoiceNumber(), new Page(limit - page.size(), at.withinShard()));
         return node.ask(ShardId.ledger(at.shard()), read).thenComposeAsync(found -> {
-            found.invoices().forEach(invoice -> page.add(Invoice.of(invoice, seal.currency())));
+            found.invoices().forEach(invoice -> page.add(Invoice.of(invoice, seal)));
             InvoiceCursor next = found.nextCursor() == null
                     ? nextShard
                     : new InvoiceCursor(at.period(), at.shard(), found.nextCursor());

@@ -25,7 +25,7 @@ public final class SealedInvoices {
     public static CompletableFuture<Optional<InvoiceRoutes.Invoice>> find(
             NodeServices node, Seal seal, long advertiserId) {
         return read(node, seal, advertiserId, Page.first(1))
-                .thenApply(found -> Optional.of(InvoiceRoutes.Invoice.of(found.invoice(), seal.currency())))
+                .thenApply(found -> Optional.of(InvoiceRoutes.Invoice.of(found.invoice(), seal)))
                 .exceptionallyCompose(failure -> Refusal.of(failure).code() == Refusal.Code.NOT_FOUND
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));

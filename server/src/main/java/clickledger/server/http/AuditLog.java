@@ -51,7 +51,7 @@ final class AuditLog {
     }
 
     /** Otherwise anyone could fill the disk, and a download would log each of its pages. */
-    synchronized void logUnlessRepeated(String line) {
+    private synchronized void logUnlessRepeated(String line) {
         long nowNs = nanoTime.getAsLong();
         Repeats known = recent.get(line);
         if (known != null && nowNs - known.loggedNs() < REPEAT_AFTER_NS) {
@@ -62,9 +62,10 @@ final class AuditLog {
         if (recent.size() > MAX_REMEMBERED_LINES) {
             recent.pollFirstEntry();
         }
-        out.accept(known == null || known.unlogged() == 0
-                ? line
-                : line + " (and " + known.unlogged() + " more since the last such line)");
+        out.accept(
+                known == null || known.unlogged() == 0
+                        ? line
+                        : line + " (and " + known.unlogged() + " more since the last such line)");
     }
 
     private static String variables(Exchange exchange) {

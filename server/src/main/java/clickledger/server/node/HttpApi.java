@@ -10,7 +10,6 @@ import clickledger.server.admin.metrics.HttpMetrics;
 import clickledger.server.admin.metrics.MetricsRoute;
 import clickledger.server.audit.AuditRoutes;
 import clickledger.server.audit.FindingRoutes;
-import java.io.IOException;
 import clickledger.server.billing.BillingRoutes;
 import clickledger.server.billing.FeedRoute;
 import clickledger.server.billing.InvoiceRoutes;
@@ -30,6 +29,7 @@ import clickledger.server.http.OpenApi;
 import clickledger.server.http.Route;
 import clickledger.server.ingest.Gateway;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +48,8 @@ public final class HttpApi implements AutoCloseable {
             HttpLimits limits,
             NodeServices node,
             TokenCache.Config tokenConfig,
-            List<Route> moreRoutes) throws IOException {
+            List<Route> moreRoutes)
+            throws IOException {
         tokens = new TokenCache(node.shards(), tokenConfig);
         routes = routeTable(node, tokens, moreRoutes);
         HttpMetrics metrics = new HttpMetrics(node.metrics());
@@ -64,7 +65,8 @@ public final class HttpApi implements AutoCloseable {
             @Nullable SslContext tls,
             NodeServices node,
             TokenCache.Config tokenConfig,
-            List<Route> moreRoutes) throws IOException {
+            List<Route> moreRoutes)
+            throws IOException {
         HttpLimits limits = HttpLimits.forHeap(Runtime.getRuntime().maxMemory());
         return new HttpApi(address, tls, limits, node, tokenConfig, moreRoutes);
     }

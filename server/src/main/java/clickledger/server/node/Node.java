@@ -1,6 +1,5 @@
 package clickledger.server.node;
 
-import clickledger.server.admin.auth.TokenCache;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -16,6 +15,7 @@ import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Router;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
+import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.admin.retention.Retention;
 import clickledger.server.console.ConsoleRoutes;
 import clickledger.server.http.NodeServices;

@@ -1,11 +1,5 @@
 package clickledger.server.http;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import clickledger.recount.Scratch;
-import clickledger.server.admin.auth.TokenCache;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -25,11 +19,17 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.tokens.TokenRequests;
+import clickledger.recount.Scratch;
 import clickledger.server.admin.auth.Secrets;
+import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.node.HttpApi;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -81,15 +81,17 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                 TokenRequests.ReadChanges.class,
                 (_, read) -> new TokenRequests.Changes(List.of(), read.afterVersion(), false));
         try {
- configDir = Files.createTempDirectory("fake-node");
-        api = new HttpApi(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                null,
-                limits,
-                new NodeServices(SPEC, this, this, () -> nodes, new PrometheusRegistry()),
-                new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),
-                moreRoutes);
-} catch (IOException e) { throw new UncheckedIOException(e); }
+            configDir = Files.createTempDirectory("fake-node");
+            api = new HttpApi(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    null,
+                    limits,
+                    new NodeServices(SPEC, this, this, () -> nodes, new PrometheusRegistry()),
+                    new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),
+                    moreRoutes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public static Peers.NodeView node(int id, Peers.State state, boolean leading) {

@@ -1,9 +1,5 @@
 package clickledger.storage.disk;
 
-import java.util.zip.CheckedOutputStream;
-import java.util.zip.CRC32C;
-import java.util.regex.Pattern;
-import java.util.HexFormat;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import clickledger.core.io.DamagedFileException;
@@ -12,6 +8,10 @@ import clickledger.core.io.FileStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /**
  * Takes one replica's old files onto another disk, and leaves a symbolic link in each one's place. So every reader, the
@@ -44,7 +44,9 @@ public final class ColdFolder implements AutoCloseable {
     public static boolean isUnvouched(Path file) {
         try {
             return Files.isSymbolicLink(file)
-                    && !COLD_NAME.matcher(Files.readSymbolicLink(file).toString()).matches();
+                    && !COLD_NAME
+                            .matcher(Files.readSymbolicLink(file).toString())
+                            .matches();
         } catch (IOException _) {
             return true;
         }
@@ -81,7 +83,9 @@ public final class ColdFolder implements AutoCloseable {
     private static String coldName(FileRef file) {
         int dot = file.name().lastIndexOf('.');
         return new StringBuilder(file.name())
-                .insert(dot < 0 ? file.name().length() : dot, ".crc-" + HexFormat.of().toHexDigits(file.crc32c()))
+                .insert(
+                        dot < 0 ? file.name().length() : dot,
+                        ".crc-" + HexFormat.of().toHexDigits(file.crc32c()))
                 .toString();
     }
 

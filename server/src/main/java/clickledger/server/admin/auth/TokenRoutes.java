@@ -133,7 +133,10 @@ public final class TokenRoutes {
                         ShardId.CONTROL,
                         new TokenRequests.ListTokens(cursor == null ? "" : cursor.afterName(), call.limit()))
                 .thenApply(page -> new Tokens(
-                        page.tokens().stream().filter(this::isOfThisCluster).map(TokenInfo::of).toList(),
+                        page.tokens().stream()
+                                .filter(this::isOfThisCluster)
+                                .map(TokenInfo::of)
+                                .toList(),
                         page.more()
                                 ? Cursors.encode(
                                         new TokenCursor(page.tokens().getLast().name()))

@@ -1,11 +1,5 @@
 package clickledger.server.admin.auth;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import clickledger.core.tokens.TokenRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -13,17 +7,23 @@ import static org.awaitility.Awaitility.await;
 import clickledger.core.replica.Refusal;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenRequests;
 import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.Problem;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TokenCacheTest {
     private static final String SECRET = Secrets.create();
@@ -42,7 +42,8 @@ class TokenCacheTest {
     }
 
     private TokenCache open(boolean adminRevoked) throws IOException {
-        return new TokenCache(shards, new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), adminRevoked));
+        return new TokenCache(
+                shards, new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), adminRevoked));
     }
 
     private void leaderHas(Token... changes) {
@@ -91,11 +92,12 @@ class TokenCacheTest {
             answers.add(new CompletableFuture<>());
             return answers.getLast();
         });
-        CompletableFuture<?> both = CompletableFuture.allOf(cache.refresh(), cache.refresh());
+        CompletableFuture<?> first = cache.refresh();
+        CompletableFuture<?> second = cache.refresh();
 
         answers.get(1).complete(new Changes(List.of(token(null), token(ACT)), 2, false));
         answers.get(0).complete(new Changes(List.of(token(null)), 1, false));
-        both.join();
+        CompletableFuture.allOf(first, second).join();
 
         assertThat(cache.identify(SECRET)).isNull();
     }

@@ -1,0 +1,28 @@
+package clickledger.core.control;
+
+import clickledger.core.fraud.RuleRewind;
+import clickledger.core.replica.Checkpoint;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** The control shard's part of a backup, made from one checkpoint before the other shards' and one after. */
+public final class ControlSnapshot {
+    private ControlSnapshot() {}
+
+    /** Empty if a period was sealed in between, since the ledger's checkpoints may not have closed it. */
+    public static Optional<Checkpoint> between(Checkpoint before, Checkpoint after, int clickShards) {
+        Map<String, byte[]> earlier = ControlReplica.load(before);
+        Map<String, byte[]> later = ControlReplica.load(after);
+        if (!Arrays.equals(earlier.get(ControlReplica.PERIODS), later.get(ControlReplica.PERIODS))) {
+            return Optional.empty();
+        }
+        byte[] rules = RuleRewind.between(
+                Objects.requireNonNull(earlier.get(ControlReplica.RULES)),
+                Objects.requireNonNull(later.get(ControlReplica.RULES)),
+                clickShards);
+        byte[] state = ControlReplica.edit(after, concerns -> concerns.put(ControlReplica.RULES, rules));
+        return Optional.of(new Checkpoint(after.index(), state, after.files()));
+    }
+}

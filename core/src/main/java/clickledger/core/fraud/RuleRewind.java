@@ -1,0 +1,46 @@
+package clickledger.core.fraud;
+
+import clickledger.core.fraud.Rule.Outcome;
+import clickledger.core.fraud.Rule.State;
+import clickledger.core.fraud.RuleTable.Saved;
+import clickledger.core.fraud.RuleTable.Stored;
+import clickledger.core.io.Wire;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Fits the rules to click shards that were copied while they ran. A void needs its rule, so the rules must be taken after
+ * the click shards. A rule's progress needs its voids, so that must be taken before them. The restored rule then does
+ * again what lies between, which is safe because each of its verdicts has a fixed id.
+ */
+public final class RuleRewind {
+    private RuleRewind() {}
+
+    /** The rules and retractions of the {@code later} state of a {@link RuleTable}, with the {@code earlier} progress. */
+    public static byte[] between(byte[] earlier, byte[] later, int clickShards) {
+        List<Stored> before = Wire.decode(earlier, Saved.class).rules();
+        List<Stored> rewound = new ArrayList<>();
+        for (Stored now : Wire.decode(later, Saved.class).rules()) {
+            Stored then = rewound.size() < before.size()
+                    ? before.get(rewound.size())
+                    : Stored.created(now.key(), now.rule(), clickShards);
+            rewound.add(rewind(now, then));
+        }
+        return Wire.encode(new Saved(rewound));
+    }
+
+    private static Stored rewind(Stored now, Stored then) {
+        boolean retractedSince = now.rule().retracted() != null && then.rule().retracted() == null;
+        Outcome outcome = retractedSince
+                ? now.rule().outcome().in(State.RETRACTING, null)
+                : then.rule().outcome();
+        Work work = then.work();
+        // A retraction must also find the voids that were stored meanwhile, which lie past the earlier pass.
+        boolean firstVoidsSince =
+                work.voidsFrom().isEmpty() && !now.work().voidsFrom().isEmpty();
+        return new Stored(
+                now.key(),
+                now.rule().with(outcome),
+                firstVoidsSince ? work.withVoidsFrom(work.pass().end()) : work);
+    }
+}
