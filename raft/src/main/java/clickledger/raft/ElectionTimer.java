@@ -34,11 +34,14 @@ final class ElectionTimer {
         termsWithoutLeader = 0;
     }
 
-    /** The wait grows while terms pass with no leader, since disks may need longer to store a vote than it lasts. */
+    /**
+     * The wait grows while terms pass with no leader, since disks may need longer to store a vote than it lasts. So does its
+     * spread, since two members split the vote if one stands while the other still stores its ballot.
+     */
     void awaitElection() {
         int ticks =
                 tuning.electionTicks() << Math.clamp(termsWithoutLeader - TERMS_BEFORE_BACKING_OFF, 0, MAX_DOUBLINGS);
-        ticksLeft = ticks + effects.random(ticks / 2 + 1);
+        ticksLeft = ticks + effects.random(ticks - tuning.electionTicks() / 2 + 1);
     }
 
     void termBegan() {

@@ -90,10 +90,13 @@ public final class Follower {
         }
     }
 
-    /** Sends what the window allows, without waiting for earlier appends to be answered. */
+    /**
+     * Sends what the window allows, without waiting for earlier appends to be answered. Trimmed entries can't be weighed, so
+     * it sends nothing while any of those is unanswered.
+     */
     void sendEntries() {
         while (!probing
-                && nextIndex > log.baseIndex()
+                && matchIndex >= log.baseIndex()
                 && nextIndex <= log.lastIndex()
                 && log.bytesBetween(matchIndex, nextIndex - 1) < tuning.windowBytes()) {
             List<Entry> entries = log.entriesFrom(nextIndex, tuning.appendBytes());

@@ -80,7 +80,6 @@ public final class Leader {
         }
         reads.add(new Read(round + 1, log.commitIndex(), then));
         heartbeat();
-        confirmReads();
         return true;
     }
 
@@ -89,6 +88,8 @@ public final class Leader {
         if (!ended) {
             round++;
             followers.values().forEach(follower -> follower.heartbeat(round));
+            // A lone voter gets no answers.
+            confirmReads();
         }
     }
 

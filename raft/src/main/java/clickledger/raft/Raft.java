@@ -171,8 +171,11 @@ public final class Raft {
                 || (role instanceof Following(MemberId leader)
                         && leader != null
                         && ticksSinceLeader < tuning.loyaltyTicks());
-        boolean granted =
-                request.term() > term() && !hasLeader && !log.isLaterThan(request.lastIndex(), request.lastTerm());
+        // While it stores a ballot, an election is under way. With slow disks, each winner would fall to the next.
+        boolean granted = request.term() > term()
+                && !hasLeader
+                && output.isSynced()
+                && !log.isLaterThan(request.lastIndex(), request.lastTerm());
         output.send(from, new Message.PreVoted(granted ? request.term() : term(), granted));
     }
 

@@ -1,0 +1,230 @@
+package clickledger.raft;
+
+import static clickledger.raft.rig.Story.PROBE_TICKS;
+import static clickledger.raft.rig.Story.WINDOW_ENTRIES;
+import static clickledger.raft.rig.Story.committed;
+import static clickledger.raft.rig.Story.ids;
+import static clickledger.raft.rig.Story.logged;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.raft.rig.Letter;
+import clickledger.raft.rig.Machine;
+import clickledger.raft.rig.Story;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Trimmed logs, and checkpoints that are copied from other members. */
+class CheckpointTest {
+    private final Story story = new Story(3);
+    private final Machine a = story.founder(1);
+    private final Machine b = story.founder(2);
+    private final Machine c = story.founder(3);
+
+    @BeforeEach
+    void aLeads() {
+        story.elect(a, b, c);
+    }
+
+    @Test
+    void aFollowerBehindTheTrimmedLogCopiesACheckpointAndGoesOnWithNoFurtherProposal() {
+        commitWithoutC("x", "y");
+        a.trim(2);
+
+        story.run(PROBE_TICKS, a, b, c);
+        assertThat(c.wantedCheckpoint()).isEqualTo(2);
+        copyCheckpoint(a, c);
+        story.run(PROBE_TICKS, a, b, c);
+
+        story.propose(a, "z");
+        story.spread(a, c);
+        assertThat(committed(c)).containsExactly("z");
+    }
+
+    @Test
+    void aCheckpointOlderThanTheLeadersNewestDoesIfTheLogReachesIt() {
+        commitWithoutC("x", "y", "z");
+        a.trim(1);
+        b.trim(2);
+        a.save(a.log().baseAt(3));
+
+        copyCheckpoint(b, c);
+        story.run(PROBE_TICKS, a, b, c);
+
+        assertThat(committed(c)).containsExactly("z");
+    }
+
+    @Test
+    void aFollowerAsksAgainIfTheLogWasTrimmedPastItsCopyMeanwhile() {
+        commitWithoutC("x", "y");
+        b.trim(1);
+        a.trim(2);
+
+        copyCheckpoint(b, c);
+        story.run(PROBE_TICKS, a, b, c);
+
+        assertThat(c.wantedCheckpoint()).isEqualTo(2);
+    }
+
+    @Test
+    void aFollowerThatHoldsTheTrimmedEntriesNeedsNoCheckpoint() {
+        story.propose(a, "x", "y");
+        story.deliver(a, c);
+        c.sync();
+        story.spread(a, b);
+        b.trim(2);
+        story.campaign(b, a);
+        story.spread(b, a);
+
+        story.run(PROBE_TICKS, a, b, c);
+
+        assertThat(c.wantedCheckpoint()).isEqualTo(-1);
+        assertThat(committed(c)).containsExactly("x", "y");
+    }
+
+    @Test
+    void aFollowerWhoseWindowIsFullWhenTheLogIsTrimmedIsNotForgotten() {
+        commitWithoutC("1", "2", "3", "4", "5", "6");
+        a.trim(6);
+
+        story.run(PROBE_TICKS, a, b, c);
+
+        assertThat(c.wantedCheckpoint()).isEqualTo(6);
+    }
+
+    @Test
+    void trimmingOpensNoWindowToAFollowerThatAnswersNothing() {
+        for (int index = 1; index <= 3 * WINDOW_ENTRIES; index++) {
+            story.propose(a, "x");
+            story.settle(a, b);
+            a.trim(index - 1);
+        }
+
+        assertThat(story.mail(a, c)).hasSizeLessThanOrEqualTo(WINDOW_ENTRIES);
+    }
+
+    @Test
+    void aCheckpointThatTheLogLeadsUpToKeepsTheEntriesBehindIt() {
+        story.propose(a, "x", "acknowledged");
+        story.settle(a, c);
+        a.trim(1);
+
+        copyCheckpoint(a, c);
+
+        assertThat(committed(c)).containsExactly("x");
+        assertThat(logged(c)).containsExactly("x", "acknowledged");
+    }
+
+    @Test
+    void anOldCheckpointChangesNothing() {
+        a.trim(0);
+        story.propose(a, "x");
+        story.spread(a, b, c);
+
+        copyCheckpoint(a, c);
+
+        assertThat(committed(c)).containsExactly("x");
+    }
+
+    @Test
+    void aCheckpointOfALaterTermEndsALeaderAndDropsItsTail() {
+        story.propose(a, "lost 1", "lost 2");
+        story.elect(b, c);
+        b.trim(1);
+
+        copyCheckpoint(b, a);
+
+        assertThat(a.leads()).isFalse();
+        assertThat(a.raft().term()).isEqualTo(2);
+        assertThat(a.log().lastIndex()).isEqualTo(1);
+    }
+
+    @Test
+    void aCrashBetweenACopyAndTheDroppingOfTheLogIsMendedAtTheStart() {
+        story.propose(a, "lost");
+        a.sync();
+        story.elect(b, c);
+        b.trim(1);
+        copyCheckpoint(b, a);
+
+        a.crash();
+        a.start();
+
+        assertThat(logged(a)).isEmpty();
+        assertThat(a.raft().term()).isEqualTo(2);
+    }
+
+    @Test
+    void aMemberThatStartsFromACheckpointAloneIsInItsTerm() {
+        story.elect(b, c);
+        b.trim(1);
+        a.crash();
+        a.save(b.disk().checkpoint());
+        a.disk().compact();
+
+        a.start();
+
+        assertThat(a.raft().term()).isEqualTo(2);
+    }
+
+    @Test
+    void aCheckpointCarriesTheVotersOfItsOwnEntryEvenJointOnes() {
+        Machine d = story.newcomer(4);
+        story.changeVoters(a, a, b, d);
+        story.spread(a, b);
+        a.trim(1);
+
+        copyCheckpoint(a, d);
+        assertThat(d.log().voters()).isEqualTo(new Voters(ids(a, b, d), ids(a, b, c)));
+
+        story.run(PROBE_TICKS, a, b, d);
+        assertThat(d.log().voters()).isEqualTo(Voters.of(ids(a, b, d)));
+    }
+
+    @Test
+    void aMemberWhoseLogIsAllTrimmedStillRefusesAShorterOne() {
+        commitWithoutC("x");
+        b.trim(1);
+        b.crash();
+        b.disk().compact();
+        b.start();
+
+        story.campaign(c, b);
+
+        assertThat(c.leads()).isFalse();
+        story.campaign(b, c);
+        assertThat(b.leads()).isTrue();
+    }
+
+    @Test
+    void anAppendFromBeforeACheckpointIsAnsweredWithTheCheckpoint() {
+        story.propose(a, "x", "y");
+        List<Letter> late = story.intercept(a, c).subList(0, 1);
+        story.spread(a, b);
+        a.trim(2);
+        copyCheckpoint(a, c);
+
+        story.deliver(late);
+
+        assertThat(story.mail(c, a)).containsExactly(new Message.Appended(1, 2, 1));
+    }
+
+    @Test
+    void onlyCommittedEntriesCanBeTrimmed() {
+        story.propose(a, "x");
+
+        assertThatThrownBy(() -> a.raft().trim(1)).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    private void commitWithoutC(String... texts) {
+        story.propose(a, texts);
+        story.spread(a, b);
+    }
+
+    private static void copyCheckpoint(Machine from, Machine to) {
+        to.save(from.disk().checkpoint());
+        to.restore();
+        to.sync();
+    }
+}

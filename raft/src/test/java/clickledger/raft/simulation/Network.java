@@ -1,0 +1,94 @@
+package clickledger.raft.simulation;
+
+import clickledger.raft.MemberId;
+import clickledger.raft.rig.Letter;
+import clickledger.raft.simulation.Simulation.Host;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** Carries letters. In a storm it loses, delays and repeats them. A link that is cut loses them, or keeps them for later. */
+final class Network {
+    private static final int LATEST_TICKS = 80;
+
+    private record Posted(int due, long number, Letter letter) {}
+
+    private final Simulation world;
+    private final PriorityQueue<Posted> posted =
+            new PriorityQueue<>(Comparator.comparingInt(Posted::due).thenComparingLong(Posted::number));
+    private final int[][] cutUntil;
+    private final boolean cutsKeepLetters;
+    private long letters;
+
+    Network(Simulation world) {
+        this.world = world;
+        cutUntil = new int[world.hosts.size()][world.hosts.size()];
+        cutsKeepLetters = world.random.nextInt(3) == 0;
+    }
+
+    /** Cuts one direction, or with a tick that has passed mends it. */
+    void cut(Host from, Host to, int until) {
+        cutUntil[place(from.id())][place(to.id())] = until;
+    }
+
+    void isolate(Host host, int until) {
+        for (Host other : world.hosts) {
+            cut(host, other, until);
+            cut(other, host, until);
+        }
+    }
+
+    /** Mends all links, and drops what is on its way. */
+    void reset() {
+        world.hosts.forEach(host -> isolate(host, 0));
+        posted.clear();
+    }
+
+    void post(Letter letter) {
+        if (!world.faults.isStormy()) {
+            post(letter, world.now);
+            return;
+        }
+        Weather weather = world.weather;
+        if (!world.chance(weather.loss())) {
+            post(letter, world.now + delay(world.chance(weather.lateness())));
+        }
+        while (world.chance(weather.repeats())) {
+            post(letter, world.now + delay(world.random.nextBoolean()));
+        }
+    }
+
+    void deliver() {
+        for (int count = 0; !posted.isEmpty() && posted.peek().due() <= world.now; count++) {
+            if (count > 100_000) {
+                throw new AssertionError("members answer each other without end: "
+                        + posted.peek().letter());
+            }
+            Letter letter = posted.remove().letter();
+            Host to = world.host(letter.to());
+            int mended = cutUntil[place(letter.from())][place(letter.to())];
+            if (world.now < mended) {
+                if (cutsKeepLetters) {
+                    post(letter, mended);
+                }
+            } else if (world.now < to.pausedUntil) {
+                post(letter, to.pausedUntil);
+            } else {
+                world.note(letter);
+                to.machine.receive(letter);
+                world.faults.springAmbush();
+            }
+        }
+    }
+
+    private int delay(boolean late) {
+        return world.random.nextInt(1 + (late ? world.random.nextInt(LATEST_TICKS) : world.weather.delayTicks()));
+    }
+
+    private void post(Letter letter, int due) {
+        posted.add(new Posted(due, letters++, letter));
+    }
+
+    private static int place(MemberId member) {
+        return (int) member.incarnation();
+    }
+}
