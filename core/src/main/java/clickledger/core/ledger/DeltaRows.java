@@ -18,7 +18,9 @@ public final class DeltaRows {
     /** A void click counts again. */
     public static final int REINSTATE = 3;
 
-    private static final int KIND_BITS = 2;
+    public static final int MIN_ROW_BYTES = 9;
+
+private static final int KIND_BITS = 2;
     private static final int DAY_MINUTES = 1440;
 
     private final ByteReader reader;

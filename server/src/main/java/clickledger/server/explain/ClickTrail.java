@@ -28,7 +28,7 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
     /**
      * Where one change went.
      *
-     * @param entry null until it is published, and for a verdict that another cancelled within the same publish
+     * @param entry null until it is published
      * @param invoice null until the billing period is sealed
      */
     record BilledChange(
@@ -71,10 +71,7 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
                                 Cause.of(change, shard, caller),
                                 LocalDate.ofEpochDay(change.billingPeriod()),
                                 at.published(),
-                                at.entries().stream()
-                                        .filter(change::isSummedInto)
-                                        .map(Entry::of)
-                                        .findAny()
+                                change.entryAmong(at.entries()).map(Entry::of)
                                         .orElse(null),
                                 billedOn.orElse(null)));
     }

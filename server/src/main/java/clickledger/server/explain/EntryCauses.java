@@ -1,5 +1,6 @@
 package clickledger.server.explain;
 
+import java.util.Set;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.explain.ChangeReads.Causes;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Goes from a ledger entry, through its publish, to the clicks and verdicts that each click shard summed into it. */
-record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Publish publish) {
+record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Change.Kind> kinds, Publish publish) {
     /** Old clicks are read from Parquet files, a whole segment at a time. */
     private static final long SCAN_TIMEOUT_MS = 25_000;
 
@@ -65,8 +66,8 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Publish 
                 Integer.parseInt(parts.group(3)),
                 Long.parseLong(parts.group(4)));
         return node.askLedger(advertiserId, read)
-                .thenCompose(entry -> node.askLedger(advertiserId, new EntryReads.ReadPublish(entry.publish()))
-                        .thenApply(publish -> new EntryCauses(node, caller, entry, publish)));
+                .thenCompose(found -> node.askLedger(advertiserId, new EntryReads.ReadPublish(found.entry().publish()))
+.thenApply(publish -> new EntryCauses(node, caller, found.entry(), Change.kindsIn(found.entry(), found.publishedTogether()), publish)));
     }
 
     CompletableFuture<ExplainedEntry> page(CauseCursor from, int limit) {
@@ -81,8 +82,7 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Publish 
         if (range.fromPosition() == range.endPosition()) {
             return CompletableFuture.completedFuture(new Causes(0, Amounts.ZERO, List.of()));
         }
-        ChangeReads.ReadCauses request = new ChangeReads.ReadCauses(
-                entry,
+        ChangeReads.ReadCauses request = new ChangeReads.ReadCauses(entry, kinds,
                 range.fromPosition(),
                 range.endPosition(),
                 shard == from.shard() ? from.position() : 0,

@@ -1,5 +1,6 @@
 package clickledger.server.node;
 
+import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
@@ -32,7 +33,7 @@ public final class Replicas {
                                 ForkJoinPool.commonPool()),
                         RunVerdictStore::open,
                         new ParquetArchive());
-            case LEDGER -> LedgerReplica.factory(PackedRunStore::new);
+            case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(config.heapBytes()));
             case CONTROL ->
                 (context, checkpoint) -> new ControlReplica(
                         context,

@@ -48,9 +48,7 @@ final class PackedRun implements Run {
         return file.file().ref();
     }
 
-    FileStore store() {
-        return file.file().store();
-    }
+    
 
     @Override
     public RowCursor entries() {

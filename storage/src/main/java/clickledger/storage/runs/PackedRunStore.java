@@ -46,20 +46,6 @@ public final class PackedRunStore implements RunStore {
     }
 
     @Override
-    public byte[] bytesOf(Run run) {
-        return ((MemoryFileStore) ((PackedRun) run).store()).bytes(IN_MEMORY);
-    }
-
-    @Override
-    public Run runOf(byte[] bytes, RunSummary summary) {
-        FileStore memory = new MemoryFileStore();
-        try (FileStore.Sink sink = memory.create(IN_MEMORY)) {
-            sink.write(bytes);
-            return new PackedRun(new CheckedFile(memory, sink.finish()), summary);
-        }
-    }
-
-    @Override
     public Run merge(List<Run> runs) {
         long firstPublish = runs.getFirst().summary().firstPublish();
         long lastPublish = runs.getLast().summary().lastPublish();

@@ -42,7 +42,7 @@ record ExplanationChecks(LoneShard shard, CountingModel model, long nowMs) {
             for (Map.Entry<LedgerEntry, Amounts> sum : entriesOf(batch).entrySet()) {
                 if (isInReach(sum.getKey().windowStartMs())) {
                     ChangeReads.Causes causes = shard.call(
-                            new ChangeReads.ReadCauses(sum.getKey(), fromPosition, batch.endPosition(), 0, 100));
+                            new ChangeReads.ReadCauses(sum.getKey(), Change.kindsIn(sum.getKey(), List.of(sum.getKey())), fromPosition, batch.endPosition(), 0, 100));
                     assertThat(causes.total()).as("%s", sum.getKey()).isEqualTo(sum.getValue());
                     assertThat(causes.listed())
                             .hasSize((int) causes.count())

@@ -1,6 +1,5 @@
 package clickledger.storage.runs;
 
-import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
@@ -35,11 +34,7 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
     private Replica replica;
     Checkpoint checkpoint;
 
-    /** Whom it asks while it follows. Without one, a call to the leader is never answered. */
-    TestShard leader;
-
-    int resultRequests;
-    int fetches;
+    
 
     TestShard(ClusterSpec spec, LedgerLimits limits) {
         this(spec, limits, new MemoryFileStore());
@@ -129,13 +124,7 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
 
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-        return leader == null
-                ? new CompletableFuture<>()
-                : loop.background(() -> {
-                    R answer = leader.call(request);
-                    resultRequests++;
-                    return answer;
-                });
+        return noPeer();
     }
 
     @Override
@@ -153,17 +142,7 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
         return voters();
     }
 
-    @Override
-    public CompletableFuture<Done> fetch(int node, FileRef file) {
-        return loop.background(() -> {
-            try (FileStore.Sink sink = files.create(file.name())) {
-                sink.write(((MemoryFileStore) leader.files).bytes(file.name()));
-                sink.finish();
-            }
-            fetches++;
-            return Done.DONE;
-        });
-    }
+    
 
     @Override
     public OptionalLong trustedNowMs() {

@@ -1,44 +1,71 @@
 package clickledger.core.ledger.publish;
 
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.store.MergedCursor;
+import clickledger.core.ledger.store.RowCursor;
+import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.Sum;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.store.Row;
 import java.util.function.Consumer;
 
 /**
- * Turns a publish's deltas into at most three entries for each window and billing period: on time, late, and the
- * verdicts netted. A click is never billed later than its void, so in this order no total passes through a negative
- * value. This is also where a hot ad's salted partial counts are merged.
+ * Turns a publish's deltas into at most four entries for each window and billing period: on time, late, fraud and
+ * reinstated. This is also where a hot ad's salted partial counts are merged.
+ *
+ * <p>A click is never billed later than its void, so in that order no total turns negative, unless a click was
+ * reinstated and voided again within the publish. If that would show, the two kinds of verdict share one entry.
  */
 final class DeltaCoalescer {
+    private final SortedDeltas deltas;
+    private final boolean netsVerdicts;
+    private final List<Run> earlierRuns;
+    private final Consumer<Row> entries;
     private final Row onTime = new Row();
     private final Row late = new Row();
-    private final Row verdicts = new Row();
-    private final Consumer<Row> entries;
+    private final Row voids = new Row();
+    private final Row reinstatements = new Row();
+
+    /** What this publish has given the present window so far. */
+    private final Sum given = new Sum();
+
+    private @Nullable Amounts windowBefore;
+    private @Nullable RowCursor earlierEntries;
     private long advertiserId;
     private long adId;
     private int minute;
     private int period;
 
-    DeltaCoalescer(Consumer<Row> entries) {
+    DeltaCoalescer(SortedDeltas deltas, boolean netsVerdicts, List<Run> earlierRuns, Consumer<Row> entries) {
+        this.deltas = deltas;
+        this.netsVerdicts = netsVerdicts;
+        this.earlierRuns = earlierRuns;
         this.entries = entries;
     }
 
-    void run(SortedDeltas deltas) {
+    void run() {
         while (deltas.next()) {
-            if (deltas.adId() != adId
-                    || deltas.minute() != minute
-                    || deltas.period() != period
-                    || deltas.advertiserId() != advertiserId) {
+            if (deltas.adId() != adId || deltas.minute() != minute || deltas.advertiserId() != advertiserId) {
                 emitAll();
+                given.clear();
+                windowBefore = null;
                 advertiserId = deltas.advertiserId();
                 adId = deltas.adId();
                 minute = deltas.minute();
-                period = deltas.period();
+            } else if (deltas.period() != period) {
+                emitAll();
             }
-            int kind = deltas.kind();
-            long sign = kind == DeltaRows.VOID ? -1 : 1;
-            Row sum = kind == DeltaRows.ON_TIME ? onTime : kind == DeltaRows.LATE ? late : verdicts;
+            period = deltas.period();
+            Row sum = switch (deltas.kind()) {
+                case DeltaRows.ON_TIME -> onTime;
+                case DeltaRows.LATE -> late;
+                case DeltaRows.VOID -> voids;
+                default -> reinstatements;
+            };
+            long sign = deltas.kind() == DeltaRows.VOID ? -1 : 1;
             sum.clicks += sign * deltas.count();
             sum.addCost(sign * deltas.costMicros());
         }
@@ -46,20 +73,59 @@ final class DeltaCoalescer {
     }
 
     private void emitAll() {
-        verdicts.voided = -verdicts.clicks;
-        boolean credits = verdicts.voided > 0 || (verdicts.voided == 0 && verdicts.costHigh < 0);
-        emit(onTime, Reason.ON_TIME);
-        emit(late, Reason.LATE);
-        emit(verdicts, credits ? Reason.FRAUD : Reason.REINSTATED);
+        emitIfAny(onTime, Reason.ON_TIME);
+        emitIfAny(late, Reason.LATE);
+        voids.voided = -voids.clicks;
+        reinstatements.voided = -reinstatements.clicks;
+        if (voids.hasNoAmounts() || reinstatements.hasNoAmounts() || (!netsVerdicts && windowCoversVoids())) {
+            emitIfAny(voids, Reason.FRAUD);
+            emitIfAny(reinstatements, Reason.REINSTATED);
+            return;
+        }
+        voids.add(reinstatements);
+        reinstatements.clear();
+        boolean credits = voids.voided > 0 || (voids.voided == 0 && voids.costHigh < 0);
+        // Even an entry that changes no figure leads to its causes.
+        if (!(netsVerdicts && voids.hasNoAmounts())) {
+            emit(voids, credits ? Reason.FRAUD : Reason.REINSTATED);
+        }
+    }
+
+    private boolean windowCoversVoids() {
+        if (windowBefore == null) {
+            windowBefore = readWindow();
+        }
+        Amounts left = windowBefore.plus(given.amounts()).plus(voids.amounts());
+        return left.clicks() >= 0 && left.costMicros().signum() >= 0;
+    }
+
+    /** Windows come in the order of the runs, so one cursor serves them all. */
+    private Amounts readWindow() {
+        if (earlierEntries == null) {
+            earlierEntries = MergedCursor.over(
+                    earlierRuns.stream().filter(run -> deltas.mayShareWindows(run.summary())).toList());
+        }
+        int hour = Row.hourOf(minute);
+        Sum total = new Sum();
+        for (boolean more = earlierEntries.seek(advertiserId, hour, adId, minute);
+                more && earlierEntries.row().compareKey(advertiserId, hour, adId, minute) == 0;
+                more = earlierEntries.next()) {
+            total.add(earlierEntries.row());
+        }
+        return total.amounts();
+    }
+
+    private void emitIfAny(Row entry, Reason reason) {
+        if (!entry.hasNoAmounts()) {
+            emit(entry, reason);
+        }
     }
 
     private void emit(Row entry, Reason reason) {
-        if (entry.hasNoAmounts()) {
-            return;
-        }
         entry.setWindow(advertiserId, adId, minute);
         entry.period = period;
         entry.reason = reason.code();
+        given.add(entry);
         entries.accept(entry);
         entry.clear();
     }

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param period the period of the adjustments, or the first that deltas may be billed to
  * @param deltas those that are not in the {@link PendingSums} yet
+ * @param netsVerdicts whether a window's voids and reinstatements always share an entry, as they did in 0.2.0
  */
 public record Draft(
         long number,
@@ -17,6 +18,6 @@ public record Draft(
         long recordedAtMs,
         List<SourceRange> sources,
         int period,
-        List<byte[]> deltas,
+        List<byte[]> deltas, boolean netsVerdicts,
         int round,
         List<Adjustment> adjustments) {}

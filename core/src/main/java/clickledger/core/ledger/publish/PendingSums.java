@@ -27,7 +27,8 @@ public final class PendingSums {
     private int[] slots = new int[MIN_SLOTS];
 
     private int size;
-    private long deltas;
+    private long bytes;
+private long deltas;
     private long revisions;
     private final long[] block = new long[BLOCK_ROWS * SUM_LONGS];
     private final long[] hashes = new long[BLOCK_ROWS];
@@ -41,12 +42,13 @@ public final class PendingSums {
      *
      * @param revisions the deltas of another kind than on time
      */
-    public record Load(int sums, long deltas, long revisions) {
-        public static final Load NONE = new Load(0, 0, 0);
+    public record Load(int sums, long bytes, long deltas, long revisions) {
+        public static final Load NONE = new Load(0, 0, 0, 0);
     }
 
     public void add(byte[] packed) {
-        DeltaRows rows = new DeltaRows(packed);
+        bytes += packed.length;
+DeltaRows rows = new DeltaRows(packed);
         for (int count = unpack(rows); count > 0; count = unpack(rows)) {
             while (2 * (size + count) > slots.length) {
                 resize(2 * slots.length);
@@ -59,7 +61,7 @@ public final class PendingSums {
     }
 
     public Load load() {
-        return new Load(size, deltas, revisions);
+        return new Load(size, bytes, deltas, revisions);
     }
 
     int size() {
@@ -71,10 +73,9 @@ public final class PendingSums {
     }
 
     /** Keeps the memory for the next publish, unless this one used little of it. */
-    public void clear() {
+    void clear() {
         boolean oversized = slots.length > MIN_SLOTS && size < slots.length / 16;
-        size = 0;
-        deltas = 0;
+        size = 0; bytes = 0; deltas = 0;
         revisions = 0;
         if (oversized) {
             resize(slots.length / 2);

@@ -1,5 +1,6 @@
 package clickledger.core.ledger.publish;
 
+import clickledger.core.ledger.store.RunSummary;
 import static clickledger.core.ledger.Sums.AD;
 import static clickledger.core.ledger.Sums.ADVERTISER;
 import static clickledger.core.ledger.Sums.COST;
@@ -98,7 +99,11 @@ final class SortedDeltas {
         return fields[row * SUM_LONGS + field];
     }
 
-    /** Moves to the next delta, if there is one. */
+    boolean mayShareWindows(RunSummary run) {
+return Row.hourOf(run.firstMinute()) <= hours.most && Row.hourOf(run.lastMinute()) >= hours.least;
+}
+
+/** Moves to the next delta, if there is one. */
     boolean next() {
         if (passed == size) {
             return false;

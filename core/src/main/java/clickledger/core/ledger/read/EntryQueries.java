@@ -1,5 +1,6 @@
 package clickledger.core.ledger.read;
 
+import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.EntryReads.Entries;
 import clickledger.core.ledger.EntryReads.EntriesAt;
 import clickledger.core.ledger.EntryReads.Feed;
@@ -89,12 +90,14 @@ public final class EntryQueries {
         return run.lastPublish() > done && run.firstPublish() <= sliceEnd;
     }
 
-    public static LedgerEntry entry(View view, ReadEntry request) {
+    public static EntryReads.FoundEntry entry(View view, ReadEntry request) {
         Place before = new Place(request.advertiserId(), request.adId(), request.minute(), request.revision() - 1);
-        return ofWindow(view, before, _ -> true, 1).stream()
+        LedgerEntry found = ofWindow(view, before, _ -> true, 1).stream()
                 .filter(entry -> entry.revision() == request.revision())
                 .findAny()
                 .orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "the ledger has no such entry"));
+Place window = new Place(request.advertiserId(), request.adId(), request.minute(), 0);
+return new EntryReads.FoundEntry(found, ofWindow(view, window, row -> row.publish == found.publish(), Integer.MAX_VALUE));
     }
 
     public static EntriesAt entriesAt(View view, ReadEntriesAt request) {

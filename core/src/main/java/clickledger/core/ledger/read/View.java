@@ -1,5 +1,6 @@
 package clickledger.core.ledger.read;
 
+import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.store.MergedCursor;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Run;
@@ -50,7 +51,7 @@ public record View(List<Run> runs, long watermarkMs) {
         }
         List<Run> earlier = runs(run -> run.firstWatermarkMs() <= asOfMs);
         if (earlier.isEmpty()) {
-            return new Moment(0, asOfMs);
+            return new Moment(0, Math.min(asOfMs, emptyThroughMs()));
         }
         Run run = earlier.getLast();
         long low = run.summary().firstPublish();
@@ -65,4 +66,9 @@ public record View(List<Run> runs, long watermarkMs) {
         }
         return new Moment(low, run.watermarkMs(low));
     }
+
+/** The last watermark before the first publish, which may hold changes of any later stamp. */
+private long emptyThroughMs() {
+return runs.isEmpty() ? watermarkMs : runs.getFirst().publish(1).sources().stream().mapToLong(Publish.SourceRange::fromMs).min().orElse(watermarkMs);
+}
 }

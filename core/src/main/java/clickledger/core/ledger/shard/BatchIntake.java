@@ -27,7 +27,10 @@ final class BatchIntake {
     /** Between rounds, so much is logged without waiting for company. */
     private static final int EARLY_BYTES = 256 << 10;
 
-    private static final int MAX_WAITING_PER_SOURCE = 4;
+    /** A publish can only follow a whole entry, so this is by how much it may pass its limits. One batch may be larger. */
+private static final int GATHERED_BYTES = 4 << 20;
+
+private static final int MAX_WAITING_PER_SOURCE = 4;
     /** A bound on a batch's encoding beside its rows, so that very many empty batches also fill an entry. */
     private static final int BATCH_OVERHEAD_BYTES = 128;
 
@@ -158,7 +161,7 @@ final class BatchIntake {
                     continue;
                 }
                 long entryBytes = rowBytes + batch.rows().length + (long) batches.size() * BATCH_OVERHEAD_BYTES;
-                if (entryBytes > DeltaBatch.MAX_ROW_BYTES) {
+                if (entryBytes > GATHERED_BYTES && !batches.isEmpty()) {
                     full = true;
                     break;
                 }
@@ -173,7 +176,7 @@ final class BatchIntake {
         taken.forEach(delivery -> count(delivery, -1));
         PublishPace.Prospect prospect =
                 new PublishPace.Prospect(positions.pendingBytes() + rowBytes, writer.load(), reached);
-        submit(new Gather(batches, pace.decide(context.loop().elapsedMs(), positions.watermarkMs(), prospect)), taken);
+        submit(new Gather(batches, pace.decide(context.loop().elapsedMs(), positions.watermarkMs(), prospect), true), taken);
     }
 
     private void submit(Gather command, List<Delivery> taken) {

@@ -2,7 +2,7 @@ package clickledger.core.ledger.shard;
 
 /**
  * When a ledger replica publishes early, writes a run file with a checkpoint, and stops merging. Replicas with equal
- * limits write equal files.
+ * limits on checkpoints and runs write equal files; the other limits may differ among them.
  *
  * @param pendingBytes of deltas, at which the leader publishes whatever the interval
  * @param pendingSums likewise, of distinct keys; this bounds the memory that a publish takes
@@ -12,8 +12,7 @@ package clickledger.core.ledger.shard;
  * @param checkpointCommands log entries since the last checkpoint, which ticks alone reach in some minutes
  * @param runEntries the most that a merge may give a run
  * @param runPublishes likewise
- * @param fetchedBytes of deltas, from which a follower takes a publish from its leader
- * @param fetchedEntries likewise for a merge
+ * @param heldAds the most ads of one advertiser whose sums a ranking or an invoice holds; more are streamed
  */
 public record LedgerLimits(
         long pendingBytes,
@@ -24,12 +23,18 @@ public record LedgerLimits(
         int checkpointCommands,
         long runEntries,
         long runPublishes,
-        long fetchedBytes,
-        long fetchedEntries) {
+        int heldAds) {
+    private static final long AMPLE_HEAP_BYTES = 2L << 30;
 
-    public static final LedgerLimits DEFAULT =
-            new LedgerLimits(64 << 20, 900_000, 512 << 10, 12 << 20, 16, 1000, 100_000_000, 100_000, 128 << 10, 50_000);
+    public static final LedgerLimits DEFAULT = forHeap(AMPLE_HEAP_BYTES);
 
     /** For tests and simulations: a few batches reach every limit. */
-    public static final LedgerLimits TINY = new LedgerLimits(4096, 200, 64, 2048, 2, 16, 20_000, 200, 48, 12);
+    public static final LedgerLimits TINY = new LedgerLimits(4096, 200, 64, 2048, 2, 16, 20_000, 200, 4);
+
+    /** A small heap costs more publishes, and slower rankings of the largest advertisers. */
+    public static LedgerLimits forHeap(long heapBytes) {
+        double share = Math.min(1, (double) heapBytes / AMPLE_HEAP_BYTES);
+        return new LedgerLimits(
+                64 << 20, (int) (900_000 * share), 512 << 10, 12 << 20, 16, 1000, 100_000_000, 100_000, (int) (400_000 * share));
+    }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of a ledger shard. Applying an entry only decides, in {@link Positions}; {@link LedgerWriter} does the work that
- * follows. The leader's {@link BatchIntake} fills the log, and two desks answer reads and the steps of sealing.
+ * follows. The leader's {@link BatchIntake} fills the log, and two handlers answer reads and the steps of sealing.
  */
 public final class LedgerReplica implements Replica {
     private final ReplicaContext context;
@@ -70,11 +70,11 @@ public final class LedgerReplica implements Replica {
         commandsSinceCheckpoint++;
         switch (Wire.decode(entry, LedgerCommand.class)) {
             case Gather gather -> {
-                gather.batches().forEach(sourced -> positions.apply(sourced.source(), sourced.batch()));
+                positions.apply(gather);
                 if (gather.publish()) {
                     publish();
                     checkpointIfDue(index);
-                } else if (intake != null && positions.unsummedBytes() >= limits.unsummedBytes()) {
+                } else if (positions.unsummedBytes() >= limits.unsummedBytes()) {
                     writer.sum(positions.takeUnsummed());
                 }
             }
@@ -129,7 +129,7 @@ public final class LedgerReplica implements Replica {
     @Override
     public void leadershipChanged(boolean leading) {
         stopLeading();
-        writer.lead(leading);
+        
         if (leading) {
             reads.lead();
             intake = new BatchIntake(context, positions, pace, writer);
@@ -153,14 +153,6 @@ public final class LedgerReplica implements Replica {
                 case Sealing.ClosePeriod close -> {
                     leadersIntake();
                     yield sealing.close(close);
-                }
-                case LeaderResults.FetchPublish fetch -> {
-                    leadersIntake();
-                    yield writer.serve(fetch);
-                }
-                case LeaderResults.FetchRun fetch -> {
-                    leadersIntake();
-                    yield writer.serve(fetch);
                 }
                 case SaveCheckpoint _ -> context.propose(Wire.encode(new LedgerCommand.Save()));
                 case ListSealedFiles(int period) ->

@@ -1,5 +1,6 @@
 package clickledger.core.ledger.shard;
 
+import clickledger.core.ledger.publish.Publisher;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.publish.Chain;
@@ -24,32 +25,30 @@ final class LedgerWriter {
     private static final int MAX_UNFINISHED_STEPS = 4;
 
     private final ReplicaContext context;
-    private final ResultFetcher fetcher;
-    private final RunBuilder builder;
-    private final Merges merges;
+    private final RunStore store;
     private final RunSet runSet;
     private final Statements statements;
     private final Steps publishing;
     private final Steps saving;
-    private Map<Integer, Chain> chains = new TreeMap<>();
+    
+/** Used off the loop, by one step of {@link #publishing} at a time. */
+private final PendingSums sums = new PendingSums();
+
+private Map<Integer, Chain> chains = new TreeMap<>();
+private long drafts;
 
     private PendingSums.Load load = PendingSums.Load.NONE;
     private long lastCheckpointMs;
 
     LedgerWriter(ReplicaContext context, RunStore store, LedgerLimits limits, LedgerCheckpoint state) {
         this.context = context;
-        fetcher = new ResultFetcher(context);
-        builder = new RunBuilder(
-                context.loop(), store, limits, fetcher, state.positions().publishes());
-        merges = new Merges(context, store, limits, fetcher);
+        this.store = store;
         publishing = new Steps(context.loop());
         saving = new Steps(context.loop());
         deleteOrphans(context, state);
         runSet = new RunSet(
                 context,
-                store,
-                merges,
-                limits,
+                store, limits,
                 state.runs(),
                 Positions.lowestThroughMs(state.positions().sources()));
         statements = new Statements(context, store, runSet);
@@ -66,9 +65,11 @@ final class LedgerWriter {
 
     /** Sums deltas ahead of their publish, which spreads the work and frees their bytes. */
     void sum(List<byte[]> deltas) {
-        long draftBefore = builder.lastDraft();
-        publishing.add(() -> builder.sum(deltas)
-                .thenAccept(summed -> load = builder.lastDraft() == draftBefore ? summed : PendingSums.Load.NONE));
+        long draftsBefore = drafts;
+publishing.add(() -> context.loop().background(() -> {
+deltas.forEach(sums::add);
+return sums.load();
+}).thenAccept(summed -> load = drafts == draftsBefore ? summed : PendingSums.Load.NONE));
     }
 
     /** What has been summed for the next publish. It may trail. */
@@ -78,31 +79,15 @@ final class LedgerWriter {
 
     void publish(Draft draft) {
         load = PendingSums.Load.NONE;
-        builder.expect(
-                draft,
-                publishing.add(() -> builder.build(draft, chains).thenApply(result -> {
-                    chains = new TreeMap<>(result.chains());
-                    runSet.add(result.run(), draft.watermarkMs());
-                    return result;
-                })));
-        if (isCongested()) {
-            fetcher.stopWaiting();
-        }
-    }
+        drafts++;
+publishing.add(() -> runSet.read(context.loop()::background, view -> Publisher.publish(draft, sums, chains, view.runs(), store))
+.thenAccept(result -> {
+chains = new TreeMap<>(result.chains());
+runSet.add(result.run(), draft.watermarkMs());
+}));
+}
 
-    void lead(boolean leading) {
-        fetcher.lead(leading);
-    }
-
-    CompletableFuture<LeaderResults.FetchedPublish> serve(LeaderResults.FetchPublish request) {
-        return builder.serve(request);
-    }
-
-    CompletableFuture<LeaderResults.FetchedRun> serve(LeaderResults.FetchRun request) {
-        return merges.serve(request, runSet.view());
-    }
-
-    void moveWatermark(long watermarkMs) {
+void moveWatermark(long watermarkMs) {
         publishing.run(() -> runSet.show(watermarkMs));
     }
 

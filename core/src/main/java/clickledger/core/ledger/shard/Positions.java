@@ -29,6 +29,7 @@ final class Positions {
     private long watermarkMs;
     private long publishes;
     private int closedThrough;
+private boolean netsVerdicts;
 
     /** The state when nothing is pending. {@code adjustments} has the count of each period that has any. */
     record Saved(
@@ -63,8 +64,14 @@ final class Positions {
         return new Saved(published, appliedBytes, publishes, closedThrough, new TreeMap<>(adjustments));
     }
 
-    /** Takes the batch if it is the source's next. That is all that makes delivery exactly once. */
-    void apply(int source, DeltaBatch batch) {
+    /** Takes an entry's batches. The last such entry before a publish says how that enters verdicts. */
+void apply(LedgerCommand.Gather gather) {
+netsVerdicts = !gather.splitsVerdicts();
+gather.batches().forEach(sourced -> apply(sourced.source(), sourced.batch()));
+}
+
+/** Takes the batch if it is the source's next. That is all that makes delivery exactly once. */
+    private void apply(int source, DeltaBatch batch) {
         SourcePosition position = sources.get(source);
         if (batch.number() != position.batch() + 1) {
             return;
@@ -98,7 +105,7 @@ final class Positions {
         }
         pendingBytes = 0;
         return Optional.of(new Draft(
-                ++publishes, watermarkMs, recordedAtMs(), ranges, closedThrough + 1, takeUnsummed(), 0, List.of()));
+                ++publishes, watermarkMs, recordedAtMs(), ranges, closedThrough + 1, takeUnsummed(), netsVerdicts, 0, List.of()));
     }
 
     /** Hands over the pending deltas that have not been handed over yet. */
@@ -115,7 +122,7 @@ final class Positions {
 
     Draft adjust(int period, int round, List<Adjustment> added) {
         adjustments.merge(period, (long) added.size(), Long::sum);
-        return new Draft(++publishes, watermarkMs, recordedAtMs(), List.of(), period, List.of(), round, added);
+        return new Draft(++publishes, watermarkMs, recordedAtMs(), List.of(), period, List.of(), false, round, added);
     }
 
     /** Whether the period is open, drained, and has had exactly so many adjustments. */

@@ -1,5 +1,6 @@
 package clickledger.core.ledger.shard;
 
+import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.SourcePosition;
 import clickledger.core.ledger.publish.PendingSums.Load;
@@ -49,7 +50,12 @@ final class PublishPace {
             return Positions.lowestThroughMs(reached);
         }
 
-        long expectedMs() {
+        /** Summing trails the log, and each delta that it has not come to may have a key of its own. */
+long mostSums() {
+return summed.sums() + (pendingBytes - summed.bytes()) / DeltaRows.MIN_ROW_BYTES;
+}
+
+long expectedMs() {
             return reached.stream().mapToLong(SourcePosition::throughMs).max().orElseThrow() - STRAGGLER_MS;
         }
     }
@@ -100,7 +106,7 @@ final class PublishPace {
 
     private boolean isUrgent(long watermarkMs, Prospect prospect) {
         return prospect.pendingBytes() >= limits.pendingBytes()
-                || prospect.summed().sums() >= limits.pendingSums()
+                || prospect.mostSums() >= limits.pendingSums()
                 || DeliverBatches.isAwaited(spec, watermarkMs, prospect.watermarkMs());
     }
 

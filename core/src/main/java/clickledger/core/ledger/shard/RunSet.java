@@ -24,7 +24,7 @@ final class RunSet {
     private static final int FAN_IN = 4;
 
     private final ReplicaContext context;
-    private final Merges merges;
+    private final RunStore store;
     private final LedgerLimits limits;
     private final List<Filed> filed = new ArrayList<>();
     private final List<Run> inMemory = new ArrayList<>();
@@ -44,12 +44,11 @@ final class RunSet {
     RunSet(
             ReplicaContext context,
             RunStore store,
-            Merges merges,
             LedgerLimits limits,
             List<Saved> saved,
             long watermarkMs) {
         this.context = context;
-        this.merges = merges;
+        this.store = store;
         this.limits = limits;
         saved.forEach(
                 run -> filed.add(new Filed(store.openRun(run.file(), run.summary()), run.firstFlush(), run.flushes())));
@@ -91,7 +90,7 @@ final class RunSet {
         if (runs.isEmpty()) {
             return CompletableFuture.completedFuture(saved());
         }
-        return merges.of(runs).thenApply(run -> {
+        return write(runs).thenApply(run -> {
             inMemory.subList(0, runs.size()).clear();
             filed.add(new Filed(
                     run,
@@ -147,7 +146,7 @@ final class RunSet {
         Filed first = group.getFirst();
         List<Run> runs = group.stream().map(Filed::run).toList();
         merging.add(first);
-        return merges.of(runs).thenAccept(run -> {
+        return write(runs).thenAccept(run -> {
             merging.remove(first);
             int at = filed.indexOf(first);
             filed.subList(at, at + FAN_IN).clear();
@@ -158,7 +157,11 @@ final class RunSet {
         });
     }
 
-    private boolean isBeingRead(FileRef file) {
+    private CompletableFuture<Run> write(List<Run> runs) {
+return context.loop().background(() -> store.merge(runs));
+}
+
+private boolean isBeingRead(FileRef file) {
         return earlierLeases.stream()
                 .filter(earlier -> earlier.readers().get() > 0)
                 .flatMap(earlier -> earlier.view().runs().stream())

@@ -19,12 +19,6 @@ public interface RunStore {
     /** Starts a run that lives in memory. */
     Packer pack();
 
-    /** The bytes of a run that lives in memory. Callers must not change them. */
-    byte[] bytesOf(Run run);
-
-    /** A run in memory, from another replica's {@link #bytesOf}. */
-    Run runOf(byte[] bytes, RunSummary summary);
-
     /** Writes consecutive runs as one durable file, with every entry unchanged. */
     Run merge(List<Run> runs);
 
