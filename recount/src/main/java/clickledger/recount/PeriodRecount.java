@@ -6,7 +6,10 @@ import clickledger.recount.SegmentFiles.Kind;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -21,8 +24,21 @@ import java.util.function.LongFunction;
  * failure it refuses to go on.
  */
 public final class PeriodRecount implements AutoCloseable {
-    /** One ad of one advertiser. */
-    public record Ad(long advertiserId, long adId) {}
+    /** The windows of some ledger partitions whose {@code window_mix} ends in one of these buckets of so many bits. */
+    public record Scope(Collection<Integer> partitions, int bits, Collection<Integer> buckets) {
+        private String filter() {
+            return "partition_of(advertiser_id) IN " + listOf(partitions) + " AND " + bucket(bits) + " IN "
+                    + listOf(buckets);
+        }
+
+        private static String bucket(int bits) {
+            return "(window_mix(advertiser_id, ad_id, event_time_ms) % " + (1L << bits) + ")";
+        }
+
+        private static String listOf(Collection<Integer> numbers) {
+            return numbers.stream().map(String::valueOf).collect(joining(", ", "(", ")"));
+        }
+    }
 
     /** One ad in one minute. */
     public record Window(long advertiserId, long adId, long startMs) {}
@@ -32,6 +48,11 @@ public final class PeriodRecount implements AutoCloseable {
 
     /** If so few ids don't fit, a single one is the cause, and dividing further is no use. */
     private static final double SMALLEST_SHARE = 1e-4;
+
+    private static final Comparator<Window> WINDOW_ORDER = Comparator.comparingLong(Window::advertiserId)
+            .thenComparingLong(window -> window.startMs() / 3_600_000)
+            .thenComparingLong(Window::adId)
+            .thenComparingLong(Window::startMs);
 
     private final PeriodBorders borders;
     private final ProvenArchive archive;
@@ -120,29 +141,31 @@ public final class PeriodRecount implements AutoCloseable {
         return archive.provenDigests().tailMap(fromPosition).values().stream().reduce(0L, Long::sum);
     }
 
-    /** Gives the totals of each ad in the ledger partitions, in no order and perhaps in parts. */
-    public void ads(Collection<Integer> ofPartitions, BiConsumer<Ad, Totals> into) {
-        String filter = "partition_of(advertiser_id) IN "
-                + ofPartitions.stream().map(String::valueOf).collect(joining(", ", "(", ")"));
+    /** Gives the totals of a scope's finer buckets of {@code bits} bits, in no order. */
+    public void buckets(Scope scope, int bits, BiConsumer<Integer, Totals> into) {
+        Map<Integer, Totals> sums = new HashMap<>();
         withChanges(database -> totals(
                 database,
-                "advertiser_id, ad_id",
-                filter,
-                row -> into.accept(new Ad(row.getLong(1), row.getLong(2)), Totals.read(row, 3))));
+                Scope.bucket(bits),
+                scope.filter(),
+                "",
+                row -> sums.merge(row.getInt(1), Totals.read(row, 2), Totals::plus)));
+        sums.forEach(into);
     }
 
-    /** Gives the totals of each window of the ads, in no order and perhaps in parts. */
-    public void windows(Collection<Ad> ofAds, BiConsumer<Window, Totals> into) {
-        String filter = "(advertiser_id, ad_id) IN (SELECT (a::BIGINT, b::BIGINT) FROM (VALUES "
-                + ofAds.stream()
-                        .map(ad -> "(" + ad.advertiserId() + ", " + ad.adId() + ")")
-                        .collect(joining(", "))
-                + ") wanted (a, b))";
-        withChanges(database -> totals(
-                database,
-                "advertiser_id, ad_id, event_time_ms // 60000 * 60000",
-                filter,
-                row -> into.accept(new Window(row.getLong(1), row.getLong(2), row.getLong(3)), Totals.read(row, 4))));
+    /** Gives the totals of a scope's first windows after one, in order of advertiser, UTC hour, ad and minute. */
+    public void windows(Scope scope, Window after, int limit, BiConsumer<Window, Totals> into) {
+        String keys = "advertiser_id, event_time_ms // 3600000, ad_id, event_time_ms // 60000 * 60000";
+        String filter = scope.filter() + " AND (" + keys + ") > (" + after.advertiserId() + ", " + after.startMs()
+                + " // 3600000, " + after.adId() + ", " + after.startMs() + ")";
+        SortedMap<Window, Totals> first = new TreeMap<>(WINDOW_ORDER);
+        withChanges(database -> totals(database, keys, filter, " ORDER BY 1, 2, 3, 4 LIMIT " + limit, row -> {
+            first.merge(new Window(row.getLong(1), row.getLong(3), row.getLong(4)), Totals.read(row, 5), Totals::plus);
+            if (first.size() > limit) {
+                first.pollLastEntry();
+            }
+        }));
+        first.forEach(into);
     }
 
     /**
@@ -234,7 +257,7 @@ public final class PeriodRecount implements AutoCloseable {
 
     private void addChanges(Database database) {
         String keys = "partition_of(advertiser_id), event_time_ms < " + borders.startMs();
-        totals(database, keys, "true", row -> {
+        totals(database, keys, "true", "", row -> {
             Totals totals = Totals.read(row, 3);
             partitions.merge(row.getInt(1), totals, Totals::plus);
             if (row.getBoolean(2)) {
@@ -265,9 +288,10 @@ public final class PeriodRecount implements AutoCloseable {
         database.execute(Database.script("changes"));
     }
 
-    private static void totals(Database database, String keys, String filter, Database.RowReader reader) {
+    private static void totals(
+            Database database, String keys, String filter, String ending, Database.RowReader reader) {
         database.set("keys", keys);
         database.set("filter", filter);
-        database.query(Database.script("totals"), reader);
+        database.query(Database.script("totals") + ending, reader);
     }
 }

@@ -7,7 +7,6 @@ import static clickledger.recount.Model.REACH_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.recount.Model.Sums;
-import clickledger.recount.PeriodRecount.Ad;
 import clickledger.recount.PeriodRecount.Window;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,9 +16,11 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,11 +120,19 @@ class RecountPropertyTest {
     }
 
     private static void assertBills(PeriodRecount recount, Map<Window, Sums> expected, PeriodBorders borders) {
-        Map<Ad, Totals> ads = new HashMap<>();
-        recount.ads(IntStream.range(0, 512).boxed().toList(), (ad, part) -> ads.merge(ad, part, Totals::plus));
-        Map<Window, Totals> windows = new HashMap<>();
-        if (!ads.isEmpty()) {
-            recount.windows(ads.keySet(), (window, part) -> windows.merge(window, part, Totals::plus));
+        PeriodRecount.Scope everything =
+                new PeriodRecount.Scope(IntStream.range(0, 512).boxed().toList(), 1, List.of(0, 1));
+        Map<Integer, Totals> buckets = new HashMap<>();
+        recount.buckets(everything, 4, buckets::put);
+        SequencedMap<Window, Totals> windows = new LinkedHashMap<>();
+        int page = expected.size() / 2 + 1;
+        recount.windows(everything, new Window(0, 0, 0), page, windows::put);
+        if (windows.size() == page) {
+            recount.windows(
+                    everything,
+                    windows.lastEntry().getKey(),
+                    Integer.MAX_VALUE,
+                    (window, totals) -> assertThat(windows.put(window, totals)).isNull());
         }
         windows.values().removeIf(Totals.ZERO::equals);
         Map<Window, Sums> actual = new HashMap<>();
@@ -133,7 +142,7 @@ class RecountPropertyTest {
         assertThat(actual).isEqualTo(expected);
 
         Totals all = windows.values().stream().reduce(Totals.ZERO, Totals::plus);
-        assertThat(ads.values().stream().reduce(Totals.ZERO, Totals::plus)).isEqualTo(all);
+        assertThat(buckets.values().stream().reduce(Totals.ZERO, Totals::plus)).isEqualTo(all);
         assertThat(recount.partitions().values().stream().reduce(Totals.ZERO, Totals::plus))
                 .isEqualTo(all);
         windows.keySet().removeIf(window -> window.startMs() >= borders.startMs());

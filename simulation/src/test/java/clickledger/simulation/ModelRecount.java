@@ -7,11 +7,11 @@ import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.ledger.Amounts;
-import clickledger.core.ledger.Sealing.Ad;
-import clickledger.core.ledger.Sealing.AdSum;
+import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.ledger.WindowDigest;
+import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.Done;
@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -36,7 +37,16 @@ import java.util.function.Function;
  * and leaves the counts that a seal only reports at zero.
  */
 final class ModelRecount implements World.NodeService {
-    private record Billed(List<Change> changes, Seal.ArchiveCut cut) {}
+    private record Billed(List<Change> changes, Seal.ArchiveCut cut) {
+        Billed within(Sealing.Scope scope) {
+            return new Billed(
+                    changes.stream()
+                            .filter(change -> scope.partitions().contains(partitionOf(change))
+                                    && scope.buckets().contains(bucketOf(change, scope.bits())))
+                            .toList(),
+                    cut);
+        }
+    }
 
     private static final long TIMEOUT_MS = 1000;
 
@@ -56,10 +66,10 @@ final class ModelRecount implements World.NodeService {
             case Recounting.Prepare _ -> CompletableFuture.completedFuture(Done.DONE);
             case Recounting.Recount(ShardId shard, int period) ->
                 billed(node, shard, period).thenApply(billed -> new Recounting.Progress(result(billed, period)));
-            case Recounting.RecountAds(ShardId shard, int period, List<Integer> partitions) ->
-                billed(node, shard, period).thenApply(billed -> ads(billed, partitions));
-            case Recounting.RecountWindows(ShardId shard, int period, List<Ad> ads) ->
-                billed(node, shard, period).thenApply(billed -> windows(billed, ads));
+            case Recounting.RecountBuckets(ShardId shard, Sealing.SumBuckets sum) ->
+                billed(node, shard, sum.period()).thenApply(billed -> buckets(billed.within(sum.scope()), sum.bits()));
+            case Recounting.RecountWindows(ShardId shard, Sealing.SumWindows sum) ->
+                billed(node, shard, sum.period()).thenApply(billed -> windows(billed.within(sum.scope()), sum));
             default -> throw new IllegalArgumentException("the simulation has no service for " + request);
         };
     }
@@ -101,29 +111,30 @@ final class ModelRecount implements World.NodeService {
         return new Recounting.Result(partitions, prior, 0, 0, 0, 0, billed.cut());
     }
 
-    private static Recounting.Ads ads(Billed billed, List<Integer> partitions) {
-        List<AdSum> ads = new ArrayList<>();
-        group(
-                        billed,
-                        change -> new Ad(
-                                change.click().advertiserId(), change.click().adId()))
-                .forEach((ad, changes) -> {
-                    if (partitions.contains(partitionOf(changes.getFirst()))) {
-                        ads.add(new AdSum(ad.advertiserId(), ad.adId(), Truth.sum(changes), digest(changes)));
-                    }
-                });
-        return new Recounting.Ads(ads);
+    private static Recounting.Buckets buckets(Billed billed, int bits) {
+        List<Sealing.BucketSum> buckets = new ArrayList<>();
+        group(billed, change -> bucketOf(change, bits))
+                .forEach((bucket, changes) ->
+                        buckets.add(new Sealing.BucketSum(bucket, Truth.sum(changes), digest(changes), 0)));
+        return new Recounting.Buckets(buckets);
     }
 
-    private static Recounting.Windows windows(Billed billed, List<Ad> ads) {
-        List<WindowSum> windows = new ArrayList<>();
-        Truth.sumBy(billed.changes(), Truth.Window::of).forEach((window, total) -> {
-            if (ads.contains(new Ad(window.advertiserId(), window.adId()))) {
-                int minute = (int) (window.startMs() / CountingModel.MINUTE_MS);
-                windows.add(new WindowSum(window.advertiserId(), window.adId(), minute, total));
-            }
-        });
-        return new Recounting.Windows(windows);
+    private static Recounting.Windows windows(Billed billed, Sealing.SumWindows sum) {
+        return new Recounting.Windows(new TreeMap<>(group(billed, ModelRecount::windowOf))
+                .tailMap(sum.after(), false).entrySet().stream()
+                        .limit(sum.limit())
+                        .map(window -> new WindowSum(window.getKey(), Truth.sum(window.getValue())))
+                        .toList());
+    }
+
+    private static WindowKey windowOf(Change change) {
+        return new WindowKey(change.click().advertiserId(), change.click().adId(), (int)
+                (change.windowStartMs() / CountingModel.MINUTE_MS));
+    }
+
+    private static int bucketOf(Change change, int bits) {
+        WindowKey window = windowOf(change);
+        return WindowDigest.bucket(window.advertiserId(), window.adId(), window.minute(), bits);
     }
 
     private static <K> Map<K, List<Change>> group(Billed billed, Function<Change, K> key) {

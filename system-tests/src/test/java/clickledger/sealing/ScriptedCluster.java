@@ -9,6 +9,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
@@ -31,7 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A real control replica among scripted shards. Each node's recount and ledger bill one window with a set figure. */
-final class ScriptedCluster implements ReplicaContext, Shards {
+class ScriptedCluster implements ReplicaContext, Shards {
     private static final List<Integer> NODES = List.of(0, 1, 2);
     private static final int LEDGER_LEADER = 0;
 
@@ -53,7 +54,7 @@ final class ScriptedCluster implements ReplicaContext, Shards {
         restartFromCheckpoint();
     }
 
-    void restartFromCheckpoint() {
+    final void restartFromCheckpoint() {
         if (control != null) {
             control.leadershipChanged(false);
         }
@@ -85,7 +86,7 @@ final class ScriptedCluster implements ReplicaContext, Shards {
         return completedFuture((R) answer(node, request));
     }
 
-    private Object answer(int node, Request<?> request) {
+    Object answer(int node, Request<?> request) {
         Amounts recounted = clicks(recountedClicks[node]);
         Amounts billed = clicks(ledgerClicks[node] + adjustedClicks);
         return switch (request) {
@@ -99,10 +100,10 @@ final class ScriptedCluster implements ReplicaContext, Shards {
                         0,
                         0,
                         new Seal.ArchiveCut(5, 1, "f", List.of(new Seal.Segments(0, 0)), List.of())));
-            case Recounting.RecountAds _ -> new Recounting.Ads(ad(recounted));
+            case Recounting.RecountBuckets _ -> new Recounting.Buckets(bucket(recounted));
             case Recounting.RecountWindows _ -> new Recounting.Windows(window(recounted));
             case Sealing.SumPartitions _ -> new Sealing.PartitionSums(adjustments, partition(billed));
-            case Sealing.SumAds _ -> new Sealing.AdSums(adjustments, ad(billed));
+            case Sealing.SumBuckets _ -> new Sealing.BucketSums(adjustments, bucket(billed));
             case Sealing.SumWindows _ -> new Sealing.WindowSums(adjustments, window(billed));
             case Sealing.Adjust adjust -> {
                 adjustedClicks += adjust.adjustments().getFirst().delta().clicks();
@@ -123,12 +124,12 @@ final class ScriptedCluster implements ReplicaContext, Shards {
         return List.of(new Sealing.PartitionSum(0, total, 0));
     }
 
-    private static List<Sealing.AdSum> ad(Amounts total) {
-        return List.of(new Sealing.AdSum(1, 1, total, 0));
+    private static List<Sealing.BucketSum> bucket(Amounts total) {
+        return List.of(new Sealing.BucketSum(1, total, 0, 1));
     }
 
     private static List<Sealing.WindowSum> window(Amounts total) {
-        return List.of(new Sealing.WindowSum(1, 1, 1, total));
+        return List.of(new Sealing.WindowSum(new WindowKey(1, 1, 1), total));
     }
 
     @Override

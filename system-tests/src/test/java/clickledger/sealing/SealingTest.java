@@ -26,11 +26,11 @@ import org.junit.jupiter.api.Test;
 
 /** What the control shard does when the others lag or disagree. The simulation covers crashes and lost messages. */
 class SealingTest {
-    private static final int PERIOD = 21_000;
+    static final int PERIOD = 21_000;
     private static final long GRACE_MS = 3_600_000;
     private static final long CREATED_MS = PERIOD * DAY_MS + GRACE_MS;
-    private static final long CUT_MS = CREATED_MS + DAY_MS;
-    private static final ClusterSpec SPEC = new ClusterSpec(
+    static final long CUT_MS = CREATED_MS + DAY_MS;
+    static final ClusterSpec SPEC = new ClusterSpec(
             "test",
             CREATED_MS,
             true,

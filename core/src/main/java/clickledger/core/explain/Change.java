@@ -1,15 +1,15 @@
 package clickledger.core.explain;
 
+import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
+import clickledger.core.model.Attempt;
+import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import clickledger.core.clicks.verdicts.AnsweredVerdict;
-import clickledger.core.ledger.Amounts;
-import clickledger.core.ledger.LedgerEntry;
-import clickledger.core.model.Attempt;
-import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,23 +35,29 @@ public record Change(
     }
 
     /** The kinds of change that an entry holds, given all that its publish gave its window. */
-public static Set<Kind> kindsIn(LedgerEntry entry, List<LedgerEntry> publishedTogether) {
-// An entry for verdicts that stands alone holds them all, netted.
-boolean alone = publishedTogether.stream().filter(other -> other.billingPeriod() == entry.billingPeriod())
-.filter(other -> other.reason() == Reason.FRAUD || other.reason() == Reason.REINSTATED).count() == 1;
-return switch (entry.reason()) {
-case ON_TIME -> EnumSet.of(Kind.ON_TIME);
-case LATE -> EnumSet.of(Kind.LATE);
-case FRAUD -> alone ? EnumSet.of(Kind.VOID, Kind.REINSTATE) : EnumSet.of(Kind.VOID);
-case REINSTATED -> alone ? EnumSet.of(Kind.VOID, Kind.REINSTATE) : EnumSet.of(Kind.REINSTATE);
-case RECOUNT -> EnumSet.noneOf(Kind.class);
-};
-}
+    public static Set<Kind> kindsIn(LedgerEntry entry, List<LedgerEntry> publishedTogether) {
+        // An entry for verdicts that stands alone holds them all, netted.
+        boolean alone = publishedTogether.stream()
+                        .filter(other -> other.billingPeriod() == entry.billingPeriod())
+                        .filter(other -> other.reason() == Reason.FRAUD || other.reason() == Reason.REINSTATED)
+                        .count()
+                == 1;
+        return switch (entry.reason()) {
+            case ON_TIME -> EnumSet.of(Kind.ON_TIME);
+            case LATE -> EnumSet.of(Kind.LATE);
+            case FRAUD -> alone ? EnumSet.of(Kind.VOID, Kind.REINSTATE) : EnumSet.of(Kind.VOID);
+            case REINSTATED -> alone ? EnumSet.of(Kind.VOID, Kind.REINSTATE) : EnumSet.of(Kind.REINSTATE);
+            case RECOUNT -> EnumSet.noneOf(Kind.class);
+        };
+    }
 
-/** The one that holds this change, of the entries that its publish gave its window. */
-public Optional<LedgerEntry> entryAmong(List<LedgerEntry> publishedTogether) {
-return publishedTogether.stream().filter(entry -> entry.billingPeriod() == billingPeriod && kindsIn(entry, publishedTogether).contains(kind)).findAny();
-}
+    /** The one that holds this change, of the entries that its publish gave its window. */
+    public Optional<LedgerEntry> entryAmong(List<LedgerEntry> publishedTogether) {
+        return publishedTogether.stream()
+                .filter(entry -> entry.billingPeriod() == billingPeriod
+                        && kindsIn(entry, publishedTogether).contains(kind))
+                .findAny();
+    }
 
     public Amounts delta() {
         BigInteger cost = BigInteger.valueOf(click.costMicros());

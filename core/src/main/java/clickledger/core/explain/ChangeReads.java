@@ -1,10 +1,10 @@
 package clickledger.core.explain;
 
-import java.util.Set;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.replica.Request;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What explaining a figure asks of a click shard's leader. It reaches as far back as the shard's locators. */
@@ -17,7 +17,8 @@ public final class ChangeReads {
      * @param fromPosition with {@code endPosition}, the range that the entry's publish took from this shard
      * @param listFrom the position from which to list changes; the total is of them all
      */
-    public record ReadCauses(LedgerEntry entry, Set<Change.Kind> kinds, long fromPosition, long endPosition, long listFrom, int limit)
+    public record ReadCauses(
+            LedgerEntry entry, Set<Change.Kind> kinds, long fromPosition, long endPosition, long listFrom, int limit)
             implements Request<Causes> {}
 
     public record Causes(long count, Amounts total, List<Change> listed) {}

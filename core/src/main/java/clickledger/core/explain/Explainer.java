@@ -55,7 +55,8 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
         }
 
         void offer(Change change) {
-            if (!request.kinds().contains(change.kind()) || change.billingPeriod() != request.entry().billingPeriod()
+            if (!request.kinds().contains(change.kind())
+                    || change.billingPeriod() != request.entry().billingPeriod()
                     || change.position() < request.fromPosition()
                     || change.position() >= request.endPosition()) {
                 return;

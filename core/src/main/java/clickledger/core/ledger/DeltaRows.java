@@ -20,7 +20,7 @@ public final class DeltaRows {
 
     public static final int MIN_ROW_BYTES = 9;
 
-private static final int KIND_BITS = 2;
+    private static final int KIND_BITS = 2;
     private static final int DAY_MINUTES = 1440;
 
     private final ByteReader reader;

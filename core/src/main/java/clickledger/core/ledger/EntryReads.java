@@ -61,8 +61,8 @@ public final class EntryReads {
     /** One revision of a window, or {@code NOT_FOUND}. */
     public record ReadEntry(long advertiserId, long adId, int minute, long revision) implements Request<FoundEntry> {}
 
-/** {@code publishedTogether} are all that its publish gave its window, itself included. */
-public record FoundEntry(LedgerEntry entry, List<LedgerEntry> publishedTogether) {}
+    /** {@code publishedTogether} are all that its publish gave its window, itself included. */
+    public record FoundEntry(LedgerEntry entry, List<LedgerEntry> publishedTogether) {}
 
     /** A window's entries in the publish that took one position of a click shard's log. */
     public record ReadEntriesAt(long advertiserId, long adId, int minute, int source, long position)

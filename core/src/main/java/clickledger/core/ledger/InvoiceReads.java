@@ -60,6 +60,12 @@ public final class InvoiceReads {
         }
     }
 
+    /** The windows behind one line, in order of time. They are a day's minutes at most. */
+    public record ReadLineWindows(int period, long advertiserId, long adId, int servicePeriod)
+            implements Request<LineWindows> {}
+
+    public record LineWindows(List<Sealing.WindowSum> windows) {}
+
     /** What an invoice bills for earlier days, in order of day, reason and ad. */
     public record ReadPriorChanges(int period, long advertiserId, Page page) implements Request<PriorChangeList> {}
 

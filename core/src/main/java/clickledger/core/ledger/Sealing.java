@@ -1,13 +1,15 @@
 package clickledger.core.ledger;
 
+import clickledger.core.model.Partitions;
 import clickledger.core.replica.Request;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What sealing asks of a ledger shard. The three reads sum the stored entries that are billed to a period, and any
  * replica answers them. Every request fails with {@code UNAVAILABLE} until that replica's watermark has reached the
- * period's cut. Ads and windows whose figures and digest are all zero are left out.
+ * period's cut.
  */
 public final class Sealing {
     private Sealing() {}
@@ -25,21 +27,51 @@ public final class Sealing {
 
     public record PartitionSum(int partition, Amounts total, long digest) {}
 
-    /** The ads of one ledger partition, in order of advertiser and ad. */
-    public record SumAds(int period, int partition) implements Request<AdSums> {}
+    /**
+     * Some windows of some ledger partitions: those whose {@link WindowDigest#bucket} of so many bits is listed.
+     *
+     * @param partitions sorted
+     * @param buckets sorted
+     */
+    public record Scope(List<Integer> partitions, int bits, List<Integer> buckets) {
+        public static Scope all(List<Integer> partitions) {
+            return new Scope(partitions, 0, List.of(0));
+        }
 
-    public record AdSums(long adjustments, List<AdSum> ads) {}
+        public boolean hasAdvertiser(long advertiserId) {
+            return Collections.binarySearch(partitions, Partitions.ofAdvertiser(advertiserId)) >= 0;
+        }
 
-    public record AdSum(long advertiserId, long adId, Amounts total, long digest) {}
+        public boolean hasBucketOf(long advertiserId, long adId, int minute) {
+            return Collections.binarySearch(buckets, WindowDigest.bucket(advertiserId, adId, minute, bits)) >= 0;
+        }
+    }
 
-    public record Ad(long advertiserId, long adId) {}
+    /** Sums a scope by its finer buckets of {@code bits} bits. */
+    public record SumBuckets(int period, Scope scope, int bits) implements Request<BucketSums> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
 
-    /** The windows of some ads, in the order of the ads and then of time. */
-    public record SumWindows(int period, List<Ad> ads) implements Request<WindowSums> {}
+    /** The buckets are in no order. */
+    public record BucketSums(long adjustments, List<BucketSum> buckets) {}
+
+    /** {@code entries} is 0 in a recount, which has none. */
+    public record BucketSum(int bucket, Amounts total, long digest, long entries) {}
+
+    /** The first {@code limit} windows of a scope that follow a window, in order. */
+    public record SumWindows(int period, Scope scope, WindowKey after, int limit) implements Request<WindowSums> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
 
     public record WindowSums(long adjustments, List<WindowSum> windows) {}
 
-    public record WindowSum(long advertiserId, long adId, int minute, Amounts total) {}
+    public record WindowSum(WindowKey window, Amounts total) {}
 
     /**
      * Writes and publishes {@code recount} entries, through the leader. It does nothing unless the period is

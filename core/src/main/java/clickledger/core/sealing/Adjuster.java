@@ -1,31 +1,21 @@
 package clickledger.core.sealing;
 
 import static clickledger.core.replica.Futures.each;
-import static java.util.Comparator.comparingInt;
-import static java.util.Comparator.comparingLong;
 
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.Amounts;
-import clickledger.core.ledger.Sealing.Ad;
 import clickledger.core.ledger.Sealing.Adjust;
 import clickledger.core.ledger.Sealing.Adjusted;
 import clickledger.core.ledger.Sealing.PartitionSums;
-import clickledger.core.ledger.Sealing.SumAds;
 import clickledger.core.ledger.Sealing.SumPartitions;
-import clickledger.core.ledger.Sealing.SumWindows;
-import clickledger.core.ledger.Sealing.WindowSum;
+import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Differences.Sides;
-import clickledger.core.sealing.Recounting.RecountAds;
-import clickledger.core.sealing.Recounting.RecountWindows;
 import clickledger.core.sealing.Recounting.Result;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -34,22 +24,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Turns a difference between the recount and the ledger into {@code recount} entries. It first has both sides
- * confirmed by other replicas, and then descends from partitions to ads to windows. One call mends a bounded part of
+ * confirmed by other replicas, and then has a {@link Descent} find the windows. One call mends a bounded part of
  * one ledger shard.
  */
 final class Adjuster {
-    private record Window(Ad ad, int minute) {
-        static Window of(WindowSum sum) {
-            return new Window(new Ad(sum.advertiserId(), sum.adId()), sum.minute());
-        }
-    }
-
     private static final Logger LOG = LoggerFactory.getLogger(Adjuster.class);
-    private static final Comparator<Ad> AD_ORDER =
-            comparingLong(Ad::advertiserId).thenComparingLong(Ad::adId);
-    private static final int MAX_PARTITIONS = 8;
+
     private static final int MAX_WINDOWS = 20_000;
-    private static final int WINDOWS_A_DAY = 1440;
+
     private static final long FIRST_TIMEOUT_MS = 10_000;
     private static final long LAST_TIMEOUT_MS = 1_800_000;
 
@@ -75,7 +57,6 @@ final class Adjuster {
         ShardId ledger = ledgerOf(differing.getFirst());
         List<Integer> partitions = differing.stream()
                 .filter(partition -> ledgerOf(partition).equals(ledger))
-                .limit(MAX_PARTITIONS)
                 .toList();
         PartitionSums compared = billed.get(ledger.index());
         return confirmRecounts(recounts).thenCompose(_ -> descend(ledger, partitions, compared));
@@ -84,8 +65,8 @@ final class Adjuster {
     private CompletableFuture<Adjusted> descend(ShardId ledger, List<Integer> partitions, PartitionSums compared) {
         long startMs = context.loop().elapsedMs();
         return confirmLedger(ledger, compared)
-                .thenCompose(_ -> differingAds(ledger, partitions))
-                .thenCompose(ads -> differingWindows(ledger, ads, compared.adjustments()))
+                .thenCompose(_ -> new Descent(context, period, recounters, ledger, compared.adjustments(), timeoutMs)
+                        .differingWindows(partitions))
                 .thenCompose(windows -> write(ledger, windows, compared.adjustments()))
                 .whenComplete((_, failure) -> {
                     if (failure != null && context.loop().elapsedMs() - startMs >= timeoutMs) {
@@ -132,68 +113,7 @@ final class Adjuster {
                         }));
     }
 
-    private CompletableFuture<List<Ad>> differingAds(ShardId ledger, List<Integer> partitions) {
-        Differences<Ad> ads = new Differences<>(AD_ORDER);
-        CompletableFuture<?> recounted = each(
-                recounters,
-                recounter -> recounter
-                        .call(new RecountAds(recounter.shard(), period, partitions), timeoutMs)
-                        .thenAccept(answer -> answer.ads()
-                                .forEach(sum -> ads.addRecount(
-                                        new Ad(sum.advertiserId(), sum.adId()), sum.total(), sum.digest()))));
-        CompletableFuture<?> billed = each(
-                partitions,
-                partition -> context.shards()
-                        .callLeader(ledger, new SumAds(period, partition), timeoutMs)
-                        .thenAccept(answer -> answer.ads()
-                                .forEach(sum -> ads.addLedger(
-                                        new Ad(sum.advertiserId(), sum.adId()), sum.total(), sum.digest()))));
-        return CompletableFuture.allOf(recounted, billed).thenApply(_ -> firstAds(ads.differing()));
-    }
-
-    /** As many ads as are likely to have few enough windows for one message. */
-    private static List<Ad> firstAds(SortedMap<Ad, Sides> differing) {
-        List<Ad> ads = new ArrayList<>();
-        long windows = 0;
-        for (Map.Entry<Ad, Sides> ad : differing.entrySet()) {
-            if (windows >= MAX_WINDOWS) {
-                break;
-            }
-            ads.add(ad.getKey());
-            Sides sides = ad.getValue();
-            windows +=
-                    Math.clamp(Math.max(sides.recount().clicks(), sides.ledger().clicks()), 1, WINDOWS_A_DAY);
-        }
-        if (ads.isEmpty()) {
-            throw conflict("their partitions differed, but no ad does");
-        }
-        return ads;
-    }
-
-    private CompletableFuture<SortedMap<Window, Sides>> differingWindows(ShardId ledger, List<Ad> ads, long basedOn) {
-        Differences<Window> windows = new Differences<>(
-                Comparator.comparing(Window::ad, AD_ORDER).thenComparing(comparingInt(Window::minute)));
-        CompletableFuture<?> recounted = each(
-                recounters,
-                recounter -> recounter
-                        .call(new RecountWindows(recounter.shard(), period, ads), timeoutMs)
-                        .thenAccept(answer ->
-                                answer.windows().forEach(sum -> windows.addRecount(Window.of(sum), sum.total(), 0))));
-        CompletableFuture<?> billed = context.shards()
-                .callLeader(ledger, new SumWindows(period, ads), timeoutMs)
-                .thenAccept(answer -> {
-                    if (answer.adjustments() != basedOn) {
-                        throw conflict(ledger + " was adjusted meanwhile");
-                    }
-                    answer.windows().forEach(sum -> windows.addLedger(Window.of(sum), sum.total(), 0));
-                });
-        return CompletableFuture.allOf(recounted, billed).thenApply(_ -> windows.differing());
-    }
-
-    private CompletableFuture<Adjusted> write(ShardId ledger, SortedMap<Window, Sides> windows, long basedOn) {
-        if (windows.isEmpty()) {
-            throw conflict("their ads differed, but no window does");
-        }
+    private CompletableFuture<Adjusted> write(ShardId ledger, SortedMap<WindowKey, Sides> windows, long basedOn) {
         String where = "; recounted on nodes "
                 + recounters.stream().map(Recounter::node).toList()
                 + (unreplicated()
@@ -213,10 +133,10 @@ final class Adjuster {
         return context.shards().callLeader(ledger, adjust, timeoutMs);
     }
 
-    private static Adjustment adjustment(Window window, Sides sides, String where) {
+    private static Adjustment adjustment(WindowKey window, Sides sides, String where) {
         return new Adjustment(
-                window.ad().advertiserId(),
-                window.ad().adId(),
+                window.advertiserId(),
+                window.adId(),
                 window.minute(),
                 sides.recount().minus(sides.ledger()),
                 "the archive bills " + describe(sides.recount()) + "; the ledger billed " + describe(sides.ledger())

@@ -2,10 +2,11 @@ package clickledger.core.sealing;
 
 import clickledger.core.ledger.Amounts;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The recount's and the ledger's figures side by side, by partition, ad or window. An absent figure is zero. */
+/** The recount's and the ledger's figures side by side, by partition, bucket or window. An absent figure is zero. */
 final class Differences<K> {
     /** Both sides' figures for one key. The digest is the recount's less the ledger's. */
     record Sides(Amounts recount, Amounts ledger, long digest) {
@@ -26,6 +27,14 @@ final class Differences<K> {
 
     void addLedger(K key, Amounts total, long digest) {
         sides.merge(key, new Sides(Amounts.ZERO, total, -digest), Sides::plus);
+    }
+
+    /** Drops all keys but the lowest, and gives the last of those if there are that many. */
+    Optional<K> keepFirst(int count) {
+        while (sides.size() > count) {
+            sides.pollLastEntry();
+        }
+        return sides.size() == count ? Optional.of(sides.lastKey()) : Optional.empty();
     }
 
     SortedMap<K, Sides> differing() {

@@ -1,9 +1,10 @@
 package clickledger.core.sealing;
 
 import clickledger.core.ledger.Amounts;
-import clickledger.core.ledger.Sealing.Ad;
-import clickledger.core.ledger.Sealing.AdSum;
+import clickledger.core.ledger.Sealing.BucketSum;
 import clickledger.core.ledger.Sealing.PartitionSum;
+import clickledger.core.ledger.Sealing.SumBuckets;
+import clickledger.core.ledger.Sealing.SumWindows;
 import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What sealing asks of a node that holds a replica of a click shard ({@code Shards.callNode}). Each answer depends on
  * the shard's archive alone. A request fails with {@code UNAVAILABLE} until that replica holds every file up to the
- * period's cut. Lists are in no order, and may hold figures that are all zero.
+ * period's cut. Lists may hold figures that are all zero.
  */
 public final class Recounting {
     private Recounting() {}
@@ -42,18 +43,18 @@ public final class Recounting {
             long unmatchedVerdicts,
             Seal.ArchiveCut archive) {}
 
-    /** The ads of some ledger partitions. */
-    public record RecountAds(ShardId shard, int period, List<Integer> partitions) implements Request<Ads> {
+    /** The recount's side of {@link SumBuckets}. */
+    public record RecountBuckets(ShardId shard, SumBuckets sum) implements Request<Buckets> {
         @Override
         public Lane lane() {
             return Lane.BULK;
         }
     }
 
-    public record Ads(List<AdSum> ads) {}
+    public record Buckets(List<BucketSum> buckets) {}
 
-    /** The windows of some ads. */
-    public record RecountWindows(ShardId shard, int period, List<Ad> ads) implements Request<Windows> {
+    /** The recount's side of {@link SumWindows}. */
+    public record RecountWindows(ShardId shard, SumWindows sum) implements Request<Windows> {
         @Override
         public Lane lane() {
             return Lane.BULK;

@@ -71,8 +71,7 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
                                 Cause.of(change, shard, caller),
                                 LocalDate.ofEpochDay(change.billingPeriod()),
                                 at.published(),
-                                change.entryAmong(at.entries()).map(Entry::of)
-                                        .orElse(null),
+                                change.entryAmong(at.entries()).map(Entry::of).orElse(null),
                                 billedOn.orElse(null)));
     }
 }

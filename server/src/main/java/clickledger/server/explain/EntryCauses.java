@@ -1,6 +1,5 @@
 package clickledger.server.explain;
 
-import java.util.Set;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.explain.ChangeReads.Causes;
@@ -20,6 +19,7 @@ import clickledger.server.http.Values;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -66,8 +66,15 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
                 Integer.parseInt(parts.group(3)),
                 Long.parseLong(parts.group(4)));
         return node.askLedger(advertiserId, read)
-                .thenCompose(found -> node.askLedger(advertiserId, new EntryReads.ReadPublish(found.entry().publish()))
-.thenApply(publish -> new EntryCauses(node, caller, found.entry(), Change.kindsIn(found.entry(), found.publishedTogether()), publish)));
+                .thenCompose(found -> node.askLedger(
+                                advertiserId,
+                                new EntryReads.ReadPublish(found.entry().publish()))
+                        .thenApply(publish -> new EntryCauses(
+                                node,
+                                caller,
+                                found.entry(),
+                                Change.kindsIn(found.entry(), found.publishedTogether()),
+                                publish)));
     }
 
     CompletableFuture<ExplainedEntry> page(CauseCursor from, int limit) {
@@ -82,7 +89,9 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
         if (range.fromPosition() == range.endPosition()) {
             return CompletableFuture.completedFuture(new Causes(0, Amounts.ZERO, List.of()));
         }
-        ChangeReads.ReadCauses request = new ChangeReads.ReadCauses(entry, kinds,
+        ChangeReads.ReadCauses request = new ChangeReads.ReadCauses(
+                entry,
+                kinds,
                 range.fromPosition(),
                 range.endPosition(),
                 shard == from.shard() ? from.position() : 0,

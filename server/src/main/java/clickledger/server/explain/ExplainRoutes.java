@@ -1,5 +1,6 @@
 package clickledger.server.explain;
 
+import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.tokens.Role;
@@ -34,7 +35,7 @@ public final class ExplainRoutes {
     record BilledWindow(Instant start, long clicks, long voided, BigInteger costMicros) {
         static BilledWindow of(Sealing.WindowSum window) {
             return new BilledWindow(
-                    Instant.ofEpochMilli(window.minute() * Row.MINUTE_MS),
+                    Instant.ofEpochMilli(window.window().minute() * Row.MINUTE_MS),
                     window.total().clicks(),
                     window.total().voided(),
                     window.total().costMicros());
@@ -77,25 +78,22 @@ public final class ExplainRoutes {
     }
 
     private CompletableFuture<LineWindows> windows(Call call) {
-        Sealing.Ad ad = new Sealing.Ad(call.id("advertiser"), call.id("ad"));
-        int servicePeriod = call.period("service_period");
+        InvoiceReads.ReadLineWindows line = new InvoiceReads.ReadLineWindows(
+                call.period("period"), call.id("advertiser"), call.id("ad"), call.period("service_period"));
         int limit = call.limit();
         int fromMinute = Objects.requireNonNullElse(call.cursor(WindowCursor.class), new WindowCursor(0))
                 .minute();
-        return seals.of(call.period("period"))
-                .thenCompose(
-                        seal -> node.askLedger(ad.advertiserId(), new Sealing.SumWindows(seal.period(), List.of(ad))))
+        return seals.of(line.period())
+                .thenCompose(_ -> node.askLedger(line.advertiserId(), line))
                 .thenApply(sums -> {
                     List<Sealing.WindowSum> rest = sums.windows().stream()
-                            .filter(window -> window.minute() >= fromMinute
-                                    && node.spec().calendar().periodOf(window.minute() * Row.MINUTE_MS)
-                                            == servicePeriod)
+                            .filter(sum -> sum.window().minute() >= fromMinute)
                             .toList();
                     return new LineWindows(
                             rest.stream().limit(limit).map(BilledWindow::of).toList(),
                             rest.size() > limit
-                                    ? Cursors.encode(
-                                            new WindowCursor(rest.get(limit).minute()))
+                                    ? Cursors.encode(new WindowCursor(
+                                            rest.get(limit).window().minute()))
                                     : null);
                 });
     }

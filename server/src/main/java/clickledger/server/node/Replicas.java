@@ -1,12 +1,12 @@
 package clickledger.server.node;
 
-import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.control.ControlReplica;
+import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;

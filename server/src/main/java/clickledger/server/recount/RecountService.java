@@ -12,11 +12,11 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
-import clickledger.core.sealing.Recounting.Ads;
+import clickledger.core.sealing.Recounting;
 import clickledger.core.sealing.Recounting.Prepare;
 import clickledger.core.sealing.Recounting.Progress;
 import clickledger.core.sealing.Recounting.Recount;
-import clickledger.core.sealing.Recounting.RecountAds;
+import clickledger.core.sealing.Recounting.RecountBuckets;
 import clickledger.core.sealing.Recounting.RecountWindows;
 import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.sealing.Recounting.Windows;
@@ -86,7 +86,7 @@ public final class RecountService implements AutoCloseable {
                 config.spec(), archives, limits, config.dataDir().resolve("recount"));
         transport.serve(Prepare.class, (_, request) -> service.prepare(request));
         transport.serve(Recount.class, (_, request) -> service.recount(request));
-        transport.serve(RecountAds.class, (_, request) -> service.ads(request));
+        transport.serve(RecountBuckets.class, (_, request) -> service.buckets(request));
         transport.serve(RecountWindows.class, (_, request) -> service.windows(request));
         transport.serve(FindingLists.Read.class, (_, request) -> service.findings(request));
         ArchiveFiles.serve(transport, archives);
@@ -106,12 +106,12 @@ public final class RecountService implements AutoCloseable {
                         .completeOnTimeout(new Progress(null), ANSWER_WITHIN_MS, MILLISECONDS));
     }
 
-    public CompletableFuture<Ads> ads(RecountAds request) {
-        return whenWhole(request.shard(), request.period(), recount -> recount.ads(request.partitions()));
+    public CompletableFuture<Recounting.Buckets> buckets(RecountBuckets request) {
+        return whenWhole(request.shard(), request.sum().period(), recount -> recount.buckets(request.sum()));
     }
 
     public CompletableFuture<Windows> windows(RecountWindows request) {
-        return whenWhole(request.shard(), request.period(), recount -> recount.windows(request.ads()));
+        return whenWhole(request.shard(), request.sum().period(), recount -> recount.windows(request.sum()));
     }
 
     public CompletableFuture<FindingLists.Page> findings(FindingLists.Read request) {

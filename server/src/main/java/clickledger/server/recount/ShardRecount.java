@@ -1,15 +1,15 @@
 package clickledger.server.recount;
 
 import clickledger.core.ledger.Amounts;
-import clickledger.core.ledger.Sealing.Ad;
-import clickledger.core.ledger.Sealing.AdSum;
+import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.ledger.Sealing.WindowSum;
+import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
-import clickledger.core.sealing.Recounting.Ads;
+import clickledger.core.sealing.Recounting;
 import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.sealing.Recounting.Windows;
 import clickledger.core.sealing.Seal;
@@ -93,22 +93,30 @@ final class ShardRecount implements AutoCloseable {
                         segmentsRead(SegmentFiles.Kind.VERDICTS)));
     }
 
-    Ads ads(List<Integer> partitions) {
-        List<AdSum> sums = new ArrayList<>();
-        recount.ads(
-                partitions, (ad, sum) -> sums.add(new AdSum(ad.advertiserId(), ad.adId(), amounts(sum), sum.digest())));
-        return new Ads(sums);
+    Recounting.Buckets buckets(Sealing.SumBuckets request) {
+        List<Sealing.BucketSum> sums = new ArrayList<>();
+        recount.buckets(
+                scope(request.scope()),
+                request.bits(),
+                (bucket, sum) -> sums.add(new Sealing.BucketSum(bucket, amounts(sum), sum.digest(), 0)));
+        return new Recounting.Buckets(sums);
     }
 
-    Windows windows(List<Ad> ads) {
+    Windows windows(Sealing.SumWindows request) {
+        WindowKey after = request.after();
         List<WindowSum> sums = new ArrayList<>();
         recount.windows(
-                ads.stream()
-                        .map(ad -> new PeriodRecount.Ad(ad.advertiserId(), ad.adId()))
-                        .toList(),
+                scope(request.scope()),
+                new PeriodRecount.Window(after.advertiserId(), after.adId(), after.minute() * MINUTE_MS),
+                request.limit(),
                 (window, sum) -> sums.add(new WindowSum(
-                        window.advertiserId(), window.adId(), (int) (window.startMs() / MINUTE_MS), amounts(sum))));
+                        new WindowKey(window.advertiserId(), window.adId(), (int) (window.startMs() / MINUTE_MS)),
+                        amounts(sum))));
         return new Windows(sums);
+    }
+
+    private static PeriodRecount.Scope scope(Sealing.Scope scope) {
+        return new PeriodRecount.Scope(scope.partitions(), scope.bits(), scope.buckets());
     }
 
     boolean moveFindings(Path folder) {

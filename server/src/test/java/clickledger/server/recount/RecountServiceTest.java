@@ -11,10 +11,11 @@ import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.ledger.Amounts;
-import clickledger.core.ledger.Sealing.Ad;
+import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.ledger.WindowDigest;
+import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
@@ -87,10 +88,21 @@ class RecountServiceTest {
                         Partitions.ofAdvertiser(Long.MAX_VALUE),
                         one,
                         WindowDigest.of(Long.MAX_VALUE, Long.MAX_VALUE, START_MS + 60_000, 1, 0, MAX_COST)));
-        Recounting.RecountWindows request =
-                new Recounting.RecountWindows(SHARD, PERIOD, List.of(new Ad(Long.MAX_VALUE, Long.MAX_VALUE)));
-        assertThat(service.windows(request).join().windows())
-                .containsExactly(new WindowSum(Long.MAX_VALUE, Long.MAX_VALUE, PERIOD * 1440 + 1, one));
+        WindowKey window = new WindowKey(Long.MAX_VALUE, Long.MAX_VALUE, PERIOD * 1440 + 1);
+        int bucket = WindowDigest.bucket(window.advertiserId(), window.adId(), window.minute(), 20);
+        List<Integer> partition = List.of(Partitions.ofAdvertiser(Long.MAX_VALUE));
+        assertThat(service.buckets(new Recounting.RecountBuckets(
+                                SHARD, new Sealing.SumBuckets(PERIOD, Sealing.Scope.all(partition), 20)))
+                        .join()
+                        .buckets())
+                .extracting(Sealing.BucketSum::bucket)
+                .contains(bucket);
+        Sealing.SumWindows sum =
+                new Sealing.SumWindows(PERIOD, new Sealing.Scope(partition, 20, List.of(bucket)), WindowKey.START, 10);
+        assertThat(service.windows(new Recounting.RecountWindows(SHARD, sum))
+                        .join()
+                        .windows())
+                .containsExactly(new WindowSum(window, one));
     }
 
     @Test
@@ -177,7 +189,10 @@ class RecountServiceTest {
         CompletableFuture<?> first = service.findings(old);
         listingWaits.join();
 
-        Recounting.RecountWindows windows = new Recounting.RecountWindows(SHARD, PERIOD, List.of(new Ad(1, 1)));
+        Recounting.RecountWindows windows = new Recounting.RecountWindows(
+                SHARD,
+                new Sealing.SumWindows(
+                        PERIOD, Sealing.Scope.all(List.of(Partitions.ofAdvertiser(1))), WindowKey.START, 10));
         assertThat(service.windows(windows))
                 .succeedsWithin(Duration.ofMinutes(1))
                 .matches(found -> found.windows()

@@ -48,8 +48,6 @@ final class PackedRun implements Run {
         return file.file().ref();
     }
 
-    
-
     @Override
     public RowCursor entries() {
         return file.table(ENTRIES);

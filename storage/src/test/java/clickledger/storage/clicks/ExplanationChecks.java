@@ -41,8 +41,13 @@ record ExplanationChecks(LoneShard shard, CountingModel model, long nowMs) {
         for (DeltaBatch batch : batches) {
             for (Map.Entry<LedgerEntry, Amounts> sum : entriesOf(batch).entrySet()) {
                 if (isInReach(sum.getKey().windowStartMs())) {
-                    ChangeReads.Causes causes = shard.call(
-                            new ChangeReads.ReadCauses(sum.getKey(), Change.kindsIn(sum.getKey(), List.of(sum.getKey())), fromPosition, batch.endPosition(), 0, 100));
+                    ChangeReads.Causes causes = shard.call(new ChangeReads.ReadCauses(
+                            sum.getKey(),
+                            Change.kindsIn(sum.getKey(), List.of(sum.getKey())),
+                            fromPosition,
+                            batch.endPosition(),
+                            0,
+                            100));
                     assertThat(causes.total()).as("%s", sum.getKey()).isEqualTo(sum.getValue());
                     assertThat(causes.listed())
                             .hasSize((int) causes.count())

@@ -51,15 +51,15 @@ final class LedgerModel {
         }
         pending.clear();
         sums.forEach((window, changes) -> changes.forEach((key, change) -> {
-Amounts reinstated = changes.get(List.of(key.get(0), DeltaRows.REINSTATE));
-boolean nets = key.get(1) == DeltaRows.VOID && reinstated != null && turnsNegative(window, change);
-if (nets) {
-changes.put(List.of(key.get(0), DeltaRows.REINSTATE), Amounts.ZERO);
-append(window, key.get(0), reason(DeltaRows.VOID, change.plus(reinstated)), change.plus(reinstated));
-} else if (!change.equals(Amounts.ZERO)) {
-append(window, key.get(0), reason(key.get(1), change), change);
-}
-}));
+            Amounts reinstated = changes.get(List.of(key.get(0), DeltaRows.REINSTATE));
+            boolean nets = key.get(1) == DeltaRows.VOID && reinstated != null && turnsNegative(window, change);
+            if (nets) {
+                changes.put(List.of(key.get(0), DeltaRows.REINSTATE), Amounts.ZERO);
+                append(window, key.get(0), reason(DeltaRows.VOID, change.plus(reinstated)), change.plus(reinstated));
+            } else if (!change.equals(Amounts.ZERO)) {
+                append(window, key.get(0), reason(key.get(1), change), change);
+            }
+        }));
     }
 
     void adjust(int period, List<Adjustment> adjustments, long watermarkMs, long newestStampMs) {
@@ -80,11 +80,11 @@ append(window, key.get(0), reason(key.get(1), change), change);
     }
 
     private boolean turnsNegative(Window window, Amounts change) {
-Amounts total = newest.get(window).total().plus(change);
-return total.clicks() < 0 || total.costMicros().signum() < 0;
-}
+        Amounts total = newest.get(window).total().plus(change);
+        return total.clicks() < 0 || total.costMicros().signum() < 0;
+    }
 
-private static Reason reason(int kind, Amounts change) {
+    private static Reason reason(int kind, Amounts change) {
         if (kind == DeltaRows.ON_TIME || kind == DeltaRows.LATE) {
             return kind == DeltaRows.LATE ? Reason.LATE : Reason.ON_TIME;
         }

@@ -169,7 +169,9 @@ class LedgerPropertyTest {
         for (int i = 0; i < 100; i++) {
             LedgerEntry entry = model.entries.get(random.nextInt(model.entries.size()));
             assertThat(shard.call(new EntryReads.ReadEntry(
-                            entry.advertiserId(), entry.adId(), entry.minute(), entry.revision())).entry()).isEqualTo(entry);
+                                    entry.advertiserId(), entry.adId(), entry.minute(), entry.revision()))
+                            .entry())
+                    .isEqualTo(entry);
             List<Publish.SourceRange> ranges =
                     shard.call(new EntryReads.ReadPublish(entry.publish())).sources();
             for (int source = 0; source < ranges.size(); source++) {

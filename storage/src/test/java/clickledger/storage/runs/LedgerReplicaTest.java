@@ -1,7 +1,5 @@
 package clickledger.storage.runs;
 
-import clickledger.core.ledger.LedgerEntry;
-import clickledger.core.ledger.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -18,8 +16,10 @@ import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Publish;
+import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.shard.LedgerLimits;
@@ -110,45 +110,57 @@ class LedgerReplicaTest {
     }
 
     @Test
-void aVoidAndARetractionInOneWindowEachGetTheirEntry() {
-send(NOON_MS + 1, CLICK, CLICK, CLICK.as(DeltaRows.VOID, DAY));
-send(NOON_MS + 2, CLICK.as(DeltaRows.REINSTATE, DAY), CLICK.as(DeltaRows.VOID, DAY));
+    void aVoidAndARetractionInOneWindowEachGetTheirEntry() {
+        send(NOON_MS + 1, CLICK, CLICK, CLICK.as(DeltaRows.VOID, DAY));
+        send(NOON_MS + 2, CLICK.as(DeltaRows.REINSTATE, DAY), CLICK.as(DeltaRows.VOID, DAY));
 
-assertThat(entries())
-.extracting(LedgerEntry::reason, entry -> entry.total().clicks())
-.containsExactly(tuple(Reason.ON_TIME, 2L), tuple(Reason.FRAUD, 1L), tuple(Reason.FRAUD, 0L), tuple(Reason.REINSTATED, 1L));
-}
+        assertThat(entries())
+                .extracting(LedgerEntry::reason, entry -> entry.total().clicks())
+                .containsExactly(
+                        tuple(Reason.ON_TIME, 2L),
+                        tuple(Reason.FRAUD, 1L),
+                        tuple(Reason.FRAUD, 0L),
+                        tuple(Reason.REINSTATED, 1L));
+    }
 
-@Test
-void aClickThatIsReinstatedAndVoidedAgainGetsAnEntryAndNoNegativeTotal() {
-send(NOON_MS + 1, CLICK, CLICK.as(DeltaRows.VOID, DAY));
-send(NOON_MS + 2, CLICK.as(DeltaRows.REINSTATE, DAY), CLICK.as(DeltaRows.VOID, DAY));
+    @Test
+    void aClickThatIsReinstatedAndVoidedAgainGetsAnEntryAndNoNegativeTotal() {
+        send(NOON_MS + 1, CLICK, CLICK.as(DeltaRows.VOID, DAY));
+        send(NOON_MS + 2, CLICK.as(DeltaRows.REINSTATE, DAY), CLICK.as(DeltaRows.VOID, DAY));
 
-assertThat(entries()).hasSize(3);
-assertThat(entries().getLast().delta()).isEqualTo(Amounts.ZERO);
-}
+        assertThat(entries()).hasSize(3);
+        assertThat(entries().getLast().delta()).isEqualTo(Amounts.ZERO);
+    }
 
-@Test
-void aReadFromBeforeTheFirstPublishClaimsNoWatermarkThatItLacksClicksFor() {
-send(NOON_MS + 10);
-send(NOON_MS + 5000, CLICK);
+    @Test
+    void aReadFromBeforeTheFirstPublishClaimsNoWatermarkThatItLacksClicksFor() {
+        send(NOON_MS + 10);
+        send(NOON_MS + 5000, CLICK);
 
-CountReads.Counts counts = shard.call(new CountReads.ReadCounts(17, null, TimeRange.ALL, CountReads.Step.MINUTE, NOON_MS + 4000, Page.first(10)));
-assertThat(counts.windows()).isEmpty();
-assertThat(counts.watermarkMs()).isEqualTo(NOON_MS + 10);
-assertThat(shard.call(new CountReads.ReadTopAds(17, TimeRange.ALL, NOON_MS + 4000, Page.first(1))).watermarkMs()).isEqualTo(NOON_MS + 10);
-}
+        CountReads.Counts counts = shard.call(new CountReads.ReadCounts(
+                17, null, TimeRange.ALL, CountReads.Step.MINUTE, NOON_MS + 4000, Page.first(10)));
+        assertThat(counts.windows()).isEmpty();
+        assertThat(counts.watermarkMs()).isEqualTo(NOON_MS + 10);
+        assertThat(shard.call(new CountReads.ReadTopAds(17, TimeRange.ALL, NOON_MS + 4000, Page.first(1)))
+                        .watermarkMs())
+                .isEqualTo(NOON_MS + 10);
+    }
 
-@Test
-void aBacklogOfNewKeysIsPublishedInPartsWhileSummingTrails() {
-shard = shard(1, false, LedgerLimits.forHeap(64 << 20));
-shard.loop().holdBackground(true);
-send(NOON_MS + 1, IntStream.range(1, 40_000).mapToObj(ad -> new Delta(17, ad, MINUTE, DAY, DeltaRows.ON_TIME, 1, 1)).toArray(Delta[]::new));
+    @Test
+    void aBacklogOfNewKeysIsPublishedInPartsWhileSummingTrails() {
+        shard = shard(1, false, LedgerLimits.forHeap(64 << 20));
+        shard.loop().holdBackground(true);
+        send(
+                NOON_MS + 1,
+                IntStream.range(1, 40_000)
+                        .mapToObj(ad -> new Delta(17, ad, MINUTE, DAY, DeltaRows.ON_TIME, 1, 1))
+                        .toArray(Delta[]::new));
 
-assertThat(shard.status().pendingBytes()).isZero();
-}
+        assertThat(shard.status().pendingBytes()).isZero();
+    }
 
-@Test void aLogEntryThatIsRepeatedCountsOnce() {
+    @Test
+    void aLogEntryThatIsRepeatedCountsOnce() {
         send(NOON_MS + 1, CLICK);
         shard.append(shard.log.getLast());
         assertThat(counts().windows().getFirst().total()).isEqualTo(new Amounts(1, 0, BigInteger.valueOf(5000)));
@@ -397,10 +409,11 @@ assertThat(shard.status().pendingBytes()).isZero();
     }
 
     private List<LedgerEntry> entries() {
-return shard.call(new EntryReads.ReadEntries(17, null, TimeRange.ALL, null, Page.first(100))).entries();
-}
+        return shard.call(new EntryReads.ReadEntries(17, null, TimeRange.ALL, null, Page.first(100)))
+                .entries();
+    }
 
-private CountReads.Counts counts() {
+    private CountReads.Counts counts() {
         return shard.call(
                 new CountReads.ReadCounts(17, 4211L, TimeRange.ALL, CountReads.Step.MINUTE, null, Page.first(10)));
     }

@@ -17,6 +17,7 @@ import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.WindowDigest;
+import clickledger.core.ledger.WindowKey;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.model.Partitions;
 import java.math.BigDecimal;
@@ -56,22 +57,50 @@ final class PeriodChecks {
         assertThat(shard.call(new Sealing.SumPartitions(period)))
                 .isEqualTo(new Sealing.PartitionSums(adjustments, partitions));
 
-        List<Sealing.AdSum> ads = new ArrayList<>();
+        Sealing.Scope scope = new Sealing.Scope(List.of(Partitions.ofAdvertiser(17)), 2, List.of(0, 3));
+        Predicate<LedgerEntry> inScope =
+                entry -> entry.advertiserId() == 17 && scope.buckets().contains(bucketOf(entry, 2));
+        List<Sealing.BucketSum> buckets = new ArrayList<>();
+        billed(period, inScope).stream()
+                .collect(Collectors.groupingBy(entry -> bucketOf(entry, 5)))
+                .forEach((bucket, entries) ->
+                        buckets.add(new Sealing.BucketSum(bucket, total(entries), digest(entries), entries.size())));
+        assertThat(shard.call(new Sealing.SumBuckets(period, scope, 5)).buckets())
+                .containsExactlyInAnyOrderElementsOf(buckets);
+
         List<Sealing.WindowSum> windows = new ArrayList<>();
-        for (long adId : RandomSource.ADS) {
-            List<LedgerEntry> entries = billed(period, entry -> entry.advertiserId() == 17 && entry.adId() == adId);
-            ads.add(new Sealing.AdSum(17, adId, total(entries), digest(entries)));
-            LedgerModel.sumBy(entries, entry -> (int) (entry.windowStartMs() / 60_000))
-                    .forEach((minute, total) -> windows.add(new Sealing.WindowSum(17, adId, minute, total)));
+        for (List<Sealing.WindowSum> page = null; page == null || page.size() == 7; windows.addAll(page)) {
+            WindowKey after =
+                    windows.isEmpty() ? WindowKey.START : windows.getLast().window();
+            page = shard.call(new Sealing.SumWindows(period, scope, after, 7)).windows();
         }
-        List<Sealing.Ad> asked =
-                ads.stream().map(ad -> new Sealing.Ad(17, ad.adId())).toList();
-        ads.removeIf(ad -> ad.total().equals(Amounts.ZERO) && ad.digest() == 0);
-        windows.removeIf(window -> window.total().equals(Amounts.ZERO));
-        assertThat(shard.call(new Sealing.SumAds(period, Partitions.ofAdvertiser(17)))
-                        .ads())
-                .isEqualTo(ads);
-        assertThat(shard.call(new Sealing.SumWindows(period, asked)).windows()).isEqualTo(windows);
+        assertThat(windows).isEqualTo(windows(billed(period, inScope)));
+    }
+
+    private static int bucketOf(LedgerEntry entry, int bits) {
+        return WindowDigest.bucket(entry.advertiserId(), entry.adId(), entry.minute(), bits);
+    }
+
+    private static List<Sealing.WindowSum> windows(List<LedgerEntry> entries) {
+        return LedgerModel.sumBy(entries, entry -> new WindowKey(entry.advertiserId(), entry.adId(), entry.minute()))
+                .entrySet()
+                .stream()
+                .map(window -> new Sealing.WindowSum(window.getKey(), window.getValue()))
+                .toList();
+    }
+
+    private void lineWindows(int period, Line line) {
+        List<LedgerEntry> entries = billed(
+                period,
+                entry -> entry.advertiserId() == line.advertiserId()
+                        && entry.adId() == line.adId()
+                        && servicePeriod(entry) == line.servicePeriod());
+        assertThat(shard.call(new InvoiceReads.ReadLineWindows(
+                                period, line.advertiserId(), line.adId(), line.servicePeriod()))
+                        .windows())
+                .isEqualTo(windows(entries).stream()
+                        .filter(window -> !window.total().equals(Amounts.ZERO))
+                        .toList());
     }
 
     void closed(Sealing.ClosedPeriod closed) {
@@ -83,6 +112,7 @@ final class PeriodChecks {
             List<Line> lines = lines(period, advertiserId);
             if (!lines.isEmpty()) {
                 allLines.addAll(lines);
+                lines.forEach(line -> lineWindows(period, line));
                 invoices.add(nextInvoice(period, advertiserId));
                 priorChanges(period, advertiserId);
                 assertThat(Pages.all(

@@ -34,8 +34,6 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
     private Replica replica;
     Checkpoint checkpoint;
 
-    
-
     TestShard(ClusterSpec spec, LedgerLimits limits) {
         this(spec, limits, new MemoryFileStore());
     }
@@ -141,8 +139,6 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
     public List<Integer> servingNodes(ShardId shard) {
         return voters();
     }
-
-    
 
     @Override
     public OptionalLong trustedNowMs() {

@@ -1,16 +1,16 @@
 package clickledger.core.ledger.publish;
 
 import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.DeltaRows;
+import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.store.MergedCursor;
+import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Sum;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import clickledger.core.ledger.DeltaRows;
-import clickledger.core.ledger.Reason;
-import clickledger.core.ledger.store.Row;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a publish's deltas into at most four entries for each window and billing period: on time, late, fraud and
@@ -102,8 +102,9 @@ final class DeltaCoalescer {
     /** Windows come in the order of the runs, so one cursor serves them all. */
     private Amounts readWindow() {
         if (earlierEntries == null) {
-            earlierEntries = MergedCursor.over(
-                    earlierRuns.stream().filter(run -> deltas.mayShareWindows(run.summary())).toList());
+            earlierEntries = MergedCursor.over(earlierRuns.stream()
+                    .filter(run -> deltas.mayShareWindows(run.summary()))
+                    .toList());
         }
         int hour = Row.hourOf(minute);
         Sum total = new Sum();

@@ -18,6 +18,7 @@ public record Draft(
         long recordedAtMs,
         List<SourceRange> sources,
         int period,
-        List<byte[]> deltas, boolean netsVerdicts,
+        List<byte[]> deltas,
+        boolean netsVerdicts,
         int round,
         List<Adjustment> adjustments) {}

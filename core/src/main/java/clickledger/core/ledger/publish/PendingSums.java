@@ -28,7 +28,7 @@ public final class PendingSums {
 
     private int size;
     private long bytes;
-private long deltas;
+    private long deltas;
     private long revisions;
     private final long[] block = new long[BLOCK_ROWS * SUM_LONGS];
     private final long[] hashes = new long[BLOCK_ROWS];
@@ -48,7 +48,7 @@ private long deltas;
 
     public void add(byte[] packed) {
         bytes += packed.length;
-DeltaRows rows = new DeltaRows(packed);
+        DeltaRows rows = new DeltaRows(packed);
         for (int count = unpack(rows); count > 0; count = unpack(rows)) {
             while (2 * (size + count) > slots.length) {
                 resize(2 * slots.length);
@@ -75,7 +75,9 @@ DeltaRows rows = new DeltaRows(packed);
     /** Keeps the memory for the next publish, unless this one used little of it. */
     void clear() {
         boolean oversized = slots.length > MIN_SLOTS && size < slots.length / 16;
-        size = 0; bytes = 0; deltas = 0;
+        size = 0;
+        bytes = 0;
+        deltas = 0;
         revisions = 0;
         if (oversized) {
             resize(slots.length / 2);

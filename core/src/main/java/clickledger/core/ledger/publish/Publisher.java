@@ -36,9 +36,12 @@ public final class Publisher {
     }
 
     /** Takes the sums, which hold those of the publish's deltas that the draft does not, and leaves them empty. */
-    public static Result publish(Draft draft, PendingSums sums, Map<Integer, Chain> chains, List<Run> earlierRuns, RunStore store) { Publisher publisher = new Publisher(draft, chains, store);
+    public static Result publish(
+            Draft draft, PendingSums sums, Map<Integer, Chain> chains, List<Run> earlierRuns, RunStore store) {
+        Publisher publisher = new Publisher(draft, chains, store);
         draft.deltas().forEach(sums::add);
-        new DeltaCoalescer(new SortedDeltas(sums, draft.period()), draft.netsVerdicts(), earlierRuns, publisher::add).run();
+        new DeltaCoalescer(new SortedDeltas(sums, draft.period()), draft.netsVerdicts(), earlierRuns, publisher::add)
+                .run();
         sums.clear();
         draft.adjustments().stream()
                 .map(publisher::entryOf)

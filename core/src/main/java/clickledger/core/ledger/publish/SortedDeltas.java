@@ -1,6 +1,5 @@
 package clickledger.core.ledger.publish;
 
-import clickledger.core.ledger.store.RunSummary;
 import static clickledger.core.ledger.Sums.AD;
 import static clickledger.core.ledger.Sums.ADVERTISER;
 import static clickledger.core.ledger.Sums.COST;
@@ -13,6 +12,7 @@ import static clickledger.core.ledger.Sums.periodOf;
 
 import clickledger.core.ledger.Sums;
 import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.RunSummary;
 
 /** A cursor over the summed deltas of one publish, sorted by window and billing period. */
 final class SortedDeltas {
@@ -100,10 +100,10 @@ final class SortedDeltas {
     }
 
     boolean mayShareWindows(RunSummary run) {
-return Row.hourOf(run.firstMinute()) <= hours.most && Row.hourOf(run.lastMinute()) >= hours.least;
-}
+        return Row.hourOf(run.firstMinute()) <= hours.most && Row.hourOf(run.lastMinute()) >= hours.least;
+    }
 
-/** Moves to the next delta, if there is one. */
+    /** Moves to the next delta, if there is one. */
     boolean next() {
         if (passed == size) {
             return false;

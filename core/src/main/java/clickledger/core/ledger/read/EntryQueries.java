@@ -96,8 +96,9 @@ public final class EntryQueries {
                 .filter(entry -> entry.revision() == request.revision())
                 .findAny()
                 .orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "the ledger has no such entry"));
-Place window = new Place(request.advertiserId(), request.adId(), request.minute(), 0);
-return new EntryReads.FoundEntry(found, ofWindow(view, window, row -> row.publish == found.publish(), Integer.MAX_VALUE));
+        Place window = new Place(request.advertiserId(), request.adId(), request.minute(), 0);
+        return new EntryReads.FoundEntry(
+                found, ofWindow(view, window, row -> row.publish == found.publish(), Integer.MAX_VALUE));
     }
 
     public static EntriesAt entriesAt(View view, ReadEntriesAt request) {

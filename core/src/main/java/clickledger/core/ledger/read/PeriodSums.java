@@ -1,20 +1,29 @@
 package clickledger.core.ledger.read;
 
-import clickledger.core.ledger.Sealing.Ad;
-import clickledger.core.ledger.Sealing.AdSum;
+import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.Sealing.BucketSum;
 import clickledger.core.ledger.Sealing.PartitionSum;
+import clickledger.core.ledger.Sealing.Scope;
+import clickledger.core.ledger.Sealing.SumBuckets;
+import clickledger.core.ledger.Sealing.SumWindows;
 import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.WindowDigest;
+import clickledger.core.ledger.WindowKey;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Selection;
 import clickledger.core.ledger.store.Sum;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.Partitions;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 
 /**
@@ -56,44 +65,84 @@ public final class PeriodSums {
         return partitions;
     }
 
-    public static List<AdSum> ads(View view, int period, int partition) {
-        List<AdSum> ads = new ArrayList<>();
-        RowCursor entries = view.entries(run -> run.mayBill(period));
-        boolean more = entries.next();
-        while (more) {
-            long advertiserId = entries.row().advertiserId;
-            if (Partitions.ofAdvertiser(advertiserId) != partition) {
-                more = entries.seek(advertiserId, Integer.MAX_VALUE, 0, 0);
-                continue;
+    public static List<BucketSum> buckets(View view, SumBuckets request) {
+        Int2ObjectMap<DigestedSum> sums = new Int2ObjectOpenHashMap<>();
+        for (Run run : view.runs(summary -> summary.mayBill(request.period()))) {
+            RowCursor entries = run.entries();
+            for (boolean more = entries.next();
+                    more && find(entries, request.period(), request.scope());
+                    more = entries.next()) {
+                Row entry = entries.row();
+                sums.computeIfAbsent(
+                                WindowDigest.bucket(entry.advertiserId, entry.adId, entry.minute, request.bits()),
+                                _ -> new DigestedSum())
+                        .addEntry(entry);
             }
-            Map<Long, DigestedSum> sums = new TreeMap<>();
-            for (; more && entries.row().advertiserId == advertiserId; more = entries.next()) {
-                if (entries.row().period == period) {
-                    sums.computeIfAbsent(entries.row().adId, _ -> new DigestedSum())
-                            .addEntry(entries.row());
-                }
-            }
-            sums.values().removeIf(sum -> sum.hasNoAmounts() && sum.digest == 0);
-            sums.forEach((adId, sum) -> ads.add(new AdSum(advertiserId, adId, sum.amounts(), sum.digest)));
         }
-        return ads;
+        List<BucketSum> buckets = new ArrayList<>();
+        sums.forEach((bucket, sum) -> buckets.add(new BucketSum(bucket, sum.amounts(), sum.digest, sum.entries)));
+        return buckets;
     }
 
-    public static List<WindowSum> windows(View view, int period, List<Ad> ads) {
-        List<WindowSum> windows = new ArrayList<>();
-        for (Ad ad : ads) {
-            Selection selection = Selection.of(ad.advertiserId(), ad.adId(), TimeRange.ALL, view.lastPublish());
-            RowCursor entries = view.entries(run -> run.mayBill(period));
-            Map<Integer, Sum> sums = new TreeMap<>();
-            for (; selection.find(entries); entries.next()) {
-                if (entries.row().period == period) {
-                    sums.computeIfAbsent(entries.row().minute, _ -> new Sum()).add(entries.row());
-                }
+    public static List<WindowSum> windows(View view, SumWindows request) {
+        WindowKey after = request.after();
+        RowCursor entries = view.entries(run -> run.mayBill(request.period()));
+        SequencedMap<WindowKey, Sum> sums = new LinkedHashMap<>();
+        for (boolean more = entries.seek(
+                        after.advertiserId(), Row.hourOf(after.minute()), after.adId(), after.minute() + 1);
+                more && find(entries, request.period(), request.scope());
+                more = entries.next()) {
+            WindowKey window = windowOf(entries.row());
+            if (sums.size() == request.limit() && !sums.containsKey(window)) {
+                break;
             }
-            sums.values().removeIf(Sum::hasNoAmounts);
-            sums.forEach(
-                    (minute, sum) -> windows.add(new WindowSum(ad.advertiserId(), ad.adId(), minute, sum.amounts())));
+            sums.computeIfAbsent(window, _ -> new Sum()).add(entries.row());
         }
-        return windows;
+        return listOf(sums);
+    }
+
+    /** The windows behind an invoice line, without those that bill nothing. */
+    public static InvoiceReads.LineWindows ofLine(
+            View view, BillingCalendar calendar, InvoiceReads.ReadLineWindows line) {
+        TimeRange day =
+                new TimeRange(calendar.startMs(line.servicePeriod()), calendar.startMs(line.servicePeriod() + 1));
+        Selection selection = Selection.of(line.advertiserId(), line.adId(), day, view.lastPublish());
+        SequencedMap<WindowKey, Sum> sums = new LinkedHashMap<>();
+        for (RowCursor entries = view.entries(run -> run.mayBill(line.period()) && selection.mayBeIn(run));
+                selection.find(entries);
+                entries.next()) {
+            if (entries.row().period == line.period()) {
+                sums.computeIfAbsent(windowOf(entries.row()), _ -> new Sum()).add(entries.row());
+            }
+        }
+        sums.values().removeIf(Sum::hasNoAmounts);
+        return new InvoiceReads.LineWindows(listOf(sums));
+    }
+
+    /** Moves a cursor that is on a row to the period's first entry in the scope from there on, if there is one. */
+    private static boolean find(RowCursor entries, int period, Scope scope) {
+        long wantedAdvertiserId = 0;
+        for (boolean more = true; more; ) {
+            Row entry = entries.row();
+            if (entry.advertiserId != wantedAdvertiserId && !scope.hasAdvertiser(entry.advertiserId)) {
+                more = entries.seek(entry.advertiserId, Integer.MAX_VALUE, 0, 0);
+            } else if (entry.period == period && scope.hasBucketOf(entry.advertiserId, entry.adId, entry.minute)) {
+                return true;
+            } else {
+                wantedAdvertiserId = entry.advertiserId;
+                more = entries.next();
+            }
+        }
+        return false;
+    }
+
+    private static WindowKey windowOf(Row entry) {
+        return new WindowKey(entry.advertiserId, entry.adId, entry.minute);
+    }
+
+    private static List<WindowSum> listOf(SequencedMap<WindowKey, Sum> sums) {
+        return sums.entrySet().stream()
+                .map(window -> new WindowSum(window.getKey(), window.getValue().amounts()))
+                .toList();
     }
 }

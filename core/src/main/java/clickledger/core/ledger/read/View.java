@@ -67,8 +67,13 @@ public record View(List<Run> runs, long watermarkMs) {
         return new Moment(low, run.watermarkMs(low));
     }
 
-/** The last watermark before the first publish, which may hold changes of any later stamp. */
-private long emptyThroughMs() {
-return runs.isEmpty() ? watermarkMs : runs.getFirst().publish(1).sources().stream().mapToLong(Publish.SourceRange::fromMs).min().orElse(watermarkMs);
-}
+    /** The last watermark before the first publish, which may hold changes of any later stamp. */
+    private long emptyThroughMs() {
+        return runs.isEmpty()
+                ? watermarkMs
+                : runs.getFirst().publish(1).sources().stream()
+                        .mapToLong(Publish.SourceRange::fromMs)
+                        .min()
+                        .orElse(watermarkMs);
+    }
 }

@@ -28,9 +28,9 @@ final class BatchIntake {
     private static final int EARLY_BYTES = 256 << 10;
 
     /** A publish can only follow a whole entry, so this is by how much it may pass its limits. One batch may be larger. */
-private static final int GATHERED_BYTES = 4 << 20;
+    private static final int GATHERED_BYTES = 4 << 20;
 
-private static final int MAX_WAITING_PER_SOURCE = 4;
+    private static final int MAX_WAITING_PER_SOURCE = 4;
     /** A bound on a batch's encoding beside its rows, so that very many empty batches also fill an entry. */
     private static final int BATCH_OVERHEAD_BYTES = 128;
 
@@ -176,7 +176,9 @@ private static final int MAX_WAITING_PER_SOURCE = 4;
         taken.forEach(delivery -> count(delivery, -1));
         PublishPace.Prospect prospect =
                 new PublishPace.Prospect(positions.pendingBytes() + rowBytes, writer.load(), reached);
-        submit(new Gather(batches, pace.decide(context.loop().elapsedMs(), positions.watermarkMs(), prospect), true), taken);
+        submit(
+                new Gather(batches, pace.decide(context.loop().elapsedMs(), positions.watermarkMs(), prospect), true),
+                taken);
     }
 
     private void submit(Gather command, List<Delivery> taken) {

@@ -9,11 +9,11 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface LedgerCommand {
     /**
- * Applies batches from any sources, and then perhaps publishes all that is pending.
- *
- * @param splitsVerdicts false only in what 0.2.0 logged, whose replay must give the entries that were shown then
- */
-record Gather(List<SourcedBatch> batches, boolean publish, boolean splitsVerdicts) implements LedgerCommand {}
+     * Applies batches from any sources, and then perhaps publishes all that is pending.
+     *
+     * @param splitsVerdicts false only in what 0.2.0 logged, whose replay must give the entries that were shown then
+     */
+    record Gather(List<SourcedBatch> batches, boolean publish, boolean splitsVerdicts) implements LedgerCommand {}
 
     record SourcedBatch(int source, DeltaBatch batch) {}
 

@@ -35,6 +35,7 @@ public record LedgerLimits(
     public static LedgerLimits forHeap(long heapBytes) {
         double share = Math.min(1, (double) heapBytes / AMPLE_HEAP_BYTES);
         return new LedgerLimits(
-                64 << 20, (int) (900_000 * share), 512 << 10, 12 << 20, 16, 1000, 100_000_000, 100_000, (int) (400_000 * share));
+                64 << 20, (int) (900_000 * share), 512 << 10, 12 << 20, 16, 1000, 100_000_000, 100_000, (int)
+                        (400_000 * share));
     }
 }

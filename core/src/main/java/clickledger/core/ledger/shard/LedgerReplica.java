@@ -129,7 +129,7 @@ public final class LedgerReplica implements Replica {
     @Override
     public void leadershipChanged(boolean leading) {
         stopLeading();
-        
+
         if (leading) {
             reads.lead();
             intake = new BatchIntake(context, positions, pace, writer);
@@ -142,7 +142,7 @@ public final class LedgerReplica implements Replica {
             return switch (request) {
                 case DeliverBatches deliver -> leadersIntake().deliver(deliver);
                 case Sealing.SumPartitions sum -> sealing.sumPartitions(sum);
-                case Sealing.SumAds sum -> sealing.sumAds(sum);
+                case Sealing.SumBuckets sum -> sealing.sumBuckets(sum);
                 case Sealing.SumWindows sum -> sealing.sumWindows(sum);
                 case Sealing.ExportEntries export -> sealing.exportEntries(export);
                 case Sealing.ExportChain export -> sealing.exportChain(export);

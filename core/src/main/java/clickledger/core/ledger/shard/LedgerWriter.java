@@ -1,11 +1,11 @@
 package clickledger.core.ledger.shard;
 
-import clickledger.core.ledger.publish.Publisher;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.publish.Draft;
 import clickledger.core.ledger.publish.PendingSums;
+import clickledger.core.ledger.publish.Publisher;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ReplicaContext;
@@ -30,12 +30,12 @@ final class LedgerWriter {
     private final Statements statements;
     private final Steps publishing;
     private final Steps saving;
-    
-/** Used off the loop, by one step of {@link #publishing} at a time. */
-private final PendingSums sums = new PendingSums();
 
-private Map<Integer, Chain> chains = new TreeMap<>();
-private long drafts;
+    /** Used off the loop, by one step of {@link #publishing} at a time. */
+    private final PendingSums sums = new PendingSums();
+
+    private Map<Integer, Chain> chains = new TreeMap<>();
+    private long drafts;
 
     private PendingSums.Load load = PendingSums.Load.NONE;
     private long lastCheckpointMs;
@@ -48,7 +48,8 @@ private long drafts;
         deleteOrphans(context, state);
         runSet = new RunSet(
                 context,
-                store, limits,
+                store,
+                limits,
                 state.runs(),
                 Positions.lowestThroughMs(state.positions().sources()));
         statements = new Statements(context, store, runSet);
@@ -66,10 +67,12 @@ private long drafts;
     /** Sums deltas ahead of their publish, which spreads the work and frees their bytes. */
     void sum(List<byte[]> deltas) {
         long draftsBefore = drafts;
-publishing.add(() -> context.loop().background(() -> {
-deltas.forEach(sums::add);
-return sums.load();
-}).thenAccept(summed -> load = drafts == draftsBefore ? summed : PendingSums.Load.NONE));
+        publishing.add(() -> context.loop()
+                .background(() -> {
+                    deltas.forEach(sums::add);
+                    return sums.load();
+                })
+                .thenAccept(summed -> load = drafts == draftsBefore ? summed : PendingSums.Load.NONE));
     }
 
     /** What has been summed for the next publish. It may trail. */
@@ -80,14 +83,15 @@ return sums.load();
     void publish(Draft draft) {
         load = PendingSums.Load.NONE;
         drafts++;
-publishing.add(() -> runSet.read(context.loop()::background, view -> Publisher.publish(draft, sums, chains, view.runs(), store))
-.thenAccept(result -> {
-chains = new TreeMap<>(result.chains());
-runSet.add(result.run(), draft.watermarkMs());
-}));
-}
+        publishing.add(() -> runSet.read(
+                        context.loop()::background, view -> Publisher.publish(draft, sums, chains, view.runs(), store))
+                .thenAccept(result -> {
+                    chains = new TreeMap<>(result.chains());
+                    runSet.add(result.run(), draft.watermarkMs());
+                }));
+    }
 
-void moveWatermark(long watermarkMs) {
+    void moveWatermark(long watermarkMs) {
         publishing.run(() -> runSet.show(watermarkMs));
     }
 

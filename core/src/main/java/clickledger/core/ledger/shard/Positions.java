@@ -29,7 +29,7 @@ final class Positions {
     private long watermarkMs;
     private long publishes;
     private int closedThrough;
-private boolean netsVerdicts;
+    private boolean netsVerdicts;
 
     /** The state when nothing is pending. {@code adjustments} has the count of each period that has any. */
     record Saved(
@@ -65,12 +65,12 @@ private boolean netsVerdicts;
     }
 
     /** Takes an entry's batches. The last such entry before a publish says how that enters verdicts. */
-void apply(LedgerCommand.Gather gather) {
-netsVerdicts = !gather.splitsVerdicts();
-gather.batches().forEach(sourced -> apply(sourced.source(), sourced.batch()));
-}
+    void apply(LedgerCommand.Gather gather) {
+        netsVerdicts = !gather.splitsVerdicts();
+        gather.batches().forEach(sourced -> apply(sourced.source(), sourced.batch()));
+    }
 
-/** Takes the batch if it is the source's next. That is all that makes delivery exactly once. */
+    /** Takes the batch if it is the source's next. That is all that makes delivery exactly once. */
     private void apply(int source, DeltaBatch batch) {
         SourcePosition position = sources.get(source);
         if (batch.number() != position.batch() + 1) {
@@ -105,7 +105,15 @@ gather.batches().forEach(sourced -> apply(sourced.source(), sourced.batch()));
         }
         pendingBytes = 0;
         return Optional.of(new Draft(
-                ++publishes, watermarkMs, recordedAtMs(), ranges, closedThrough + 1, takeUnsummed(), netsVerdicts, 0, List.of()));
+                ++publishes,
+                watermarkMs,
+                recordedAtMs(),
+                ranges,
+                closedThrough + 1,
+                takeUnsummed(),
+                netsVerdicts,
+                0,
+                List.of()));
     }
 
     /** Hands over the pending deltas that have not been handed over yet. */

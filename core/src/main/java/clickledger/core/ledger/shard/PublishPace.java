@@ -1,7 +1,7 @@
 package clickledger.core.ledger.shard;
 
-import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.SourcePosition;
 import clickledger.core.ledger.publish.PendingSums.Load;
 import clickledger.core.model.ClusterSpec;
@@ -51,11 +51,11 @@ final class PublishPace {
         }
 
         /** Summing trails the log, and each delta that it has not come to may have a key of its own. */
-long mostSums() {
-return summed.sums() + (pendingBytes - summed.bytes()) / DeltaRows.MIN_ROW_BYTES;
-}
+        long mostSums() {
+            return summed.sums() + (pendingBytes - summed.bytes()) / DeltaRows.MIN_ROW_BYTES;
+        }
 
-long expectedMs() {
+        long expectedMs() {
             return reached.stream().mapToLong(SourcePosition::throughMs).max().orElseThrow() - STRAGGLER_MS;
         }
     }

@@ -6,6 +6,7 @@ import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.read.CountsQuery;
 import clickledger.core.ledger.read.EntryQueries;
 import clickledger.core.ledger.read.InvoiceQueries;
+import clickledger.core.ledger.read.PeriodSums;
 import clickledger.core.ledger.read.PriorChanges;
 import clickledger.core.ledger.read.View;
 import clickledger.core.model.BillingCalendar;
@@ -43,12 +44,13 @@ final class ReadHandler {
             case EntryReads.ReadEntry read -> query(view -> EntryQueries.entry(view, read));
             case EntryReads.ReadEntriesAt read -> query(view -> EntryQueries.entriesAt(view, read));
             case InvoiceReads.ReadPriorChanges read ->
-                closed(read.period())
-                        .thenCompose(_ -> writer.runSet()
-                                .read(
-                                        context.loop()::query,
-                                        view -> PriorChanges.read(
-                                                view, context.spec().calendar(), read)));
+                queryClosed(
+                        read.period(),
+                        view -> PriorChanges.read(view, context.spec().calendar(), read));
+            case InvoiceReads.ReadLineWindows read ->
+                queryClosed(
+                        read.period(),
+                        view -> PeriodSums.ofLine(view, context.spec().calendar(), read));
             case InvoiceReads.ReadInvoice read -> invoices(read.period(), invoices -> invoices.invoice(read));
             case InvoiceReads.ListInvoices read -> invoices(read.period(), invoices -> invoices.invoices(read));
             case InvoiceReads.ListLines read -> invoices(read.period(), invoices -> invoices.allLines(read.page()));
@@ -93,6 +95,10 @@ final class ReadHandler {
 
     private <T> CompletableFuture<T> query(Function<View, T> read) {
         return current().thenCompose(_ -> writer.runSet().read(context.loop()::query, read));
+    }
+
+    private <T> CompletableFuture<T> queryClosed(int period, Function<View, T> read) {
+        return closed(period).thenCompose(_ -> writer.runSet().read(context.loop()::query, read));
     }
 
     private <T> CompletableFuture<T> invoices(int period, Function<InvoiceQueries, T> read) {

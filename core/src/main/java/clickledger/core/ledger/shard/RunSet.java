@@ -41,12 +41,7 @@ final class RunSet {
     /** A view, and how many reads are using its files. Reads begin on the loop and end on any thread. */
     private record Lease(View view, AtomicInteger readers) {}
 
-    RunSet(
-            ReplicaContext context,
-            RunStore store,
-            LedgerLimits limits,
-            List<Saved> saved,
-            long watermarkMs) {
+    RunSet(ReplicaContext context, RunStore store, LedgerLimits limits, List<Saved> saved, long watermarkMs) {
         this.context = context;
         this.store = store;
         this.limits = limits;
@@ -158,10 +153,10 @@ final class RunSet {
     }
 
     private CompletableFuture<Run> write(List<Run> runs) {
-return context.loop().background(() -> store.merge(runs));
-}
+        return context.loop().background(() -> store.merge(runs));
+    }
 
-private boolean isBeingRead(FileRef file) {
+    private boolean isBeingRead(FileRef file) {
         return earlierLeases.stream()
                 .filter(earlier -> earlier.readers().get() > 0)
                 .flatMap(earlier -> earlier.view().runs().stream())

@@ -51,18 +51,14 @@ final class SealHandler {
         return lastScan.sums().copy();
     }
 
-    CompletableFuture<Sealing.AdSums> sumAds(Sealing.SumAds request) {
+    CompletableFuture<Sealing.BucketSums> sumBuckets(Sealing.SumBuckets request) {
         long adjustments = positions.adjustments(request.period());
-        return scan(
-                request.period(),
-                view -> new Sealing.AdSums(adjustments, PeriodSums.ads(view, request.period(), request.partition())));
+        return scan(request.period(), view -> new Sealing.BucketSums(adjustments, PeriodSums.buckets(view, request)));
     }
 
     CompletableFuture<Sealing.WindowSums> sumWindows(Sealing.SumWindows request) {
         long adjustments = positions.adjustments(request.period());
-        return scan(
-                request.period(),
-                view -> new Sealing.WindowSums(adjustments, PeriodSums.windows(view, request.period(), request.ads())));
+        return scan(request.period(), view -> new Sealing.WindowSums(adjustments, PeriodSums.windows(view, request)));
     }
 
     CompletableFuture<Sealing.Adjusted> adjust(Sealing.Adjust request) {
