@@ -4,39 +4,39 @@ import clickledger.client.http.ApiRequest;
 import clickledger.client.http.Nodes;
 import clickledger.client.http.Response;
 import clickledger.client.http.UnreachableException;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One request other than a batch, tried on one node after another for as long as that is safe and may help. */
-final class ApiCall {
-    private final Nodes nodes;
+final class ApiCall extends Retried<Response> {
     private final ApiRequest request;
-    private final Backoff backoff;
-    private final CompletableFuture<Response> result = new CompletableFuture<>();
     private int unreachable;
 
-    private ApiCall(Nodes nodes, ApiRequest request) {
-        this.nodes = nodes;
+    ApiCall(Nodes nodes, ApiRequest request) {
+        super(nodes, request.timeout());
         this.request = request;
-        this.backoff = new Backoff(request.timeout());
     }
 
-    static CompletableFuture<Response> start(Nodes nodes, ApiRequest request) {
-        ApiCall call = new ApiCall(nodes, request);
-        call.send();
-        return call.result;
+    @Override
+    ApiRequest nextRequest() {
+        return request;
     }
 
-    private void send() {
-        nodes.send(request).whenComplete((response, failure) -> {
-            if (!backoff.expired() && worthRepeating(response, failure)) {
-                nodes.schedule(this::send, backoff.nextPauseMs(response));
-            } else if (response != null) {
-                result.complete(response);
-            } else {
-                result.completeExceptionally(new ApiException(0, String.valueOf(failure.getMessage())));
-            }
-        });
+    @Override
+    boolean settle(@Nullable Response response, @Nullable Throwable failure, boolean lastTry) {
+        if (!lastTry && worthRepeating(response, failure)) {
+            return false;
+        }
+        if (response != null) {
+            result.complete(response);
+        } else if (failure != null) {
+            giveUp(String.valueOf(failure.getMessage()));
+        }
+        return true;
+    }
+
+    @Override
+    void giveUp(String why) {
+        result.completeExceptionally(new ApiException(0, why));
     }
 
     private boolean worthRepeating(@Nullable Response response, @Nullable Throwable failure) {

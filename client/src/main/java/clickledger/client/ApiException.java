@@ -1,7 +1,6 @@
 package clickledger.client;
 
 import clickledger.client.http.Response;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** The cluster refused a request, or could not be reached. */
@@ -18,19 +17,23 @@ public final class ApiException extends RuntimeException {
         return new ApiException(response.status(), explain(response));
     }
 
+    /** A success that is not what was asked for. A proxy's sign-in page, for one, comes with status 200. */
+    public static ApiException notFromANode(Response response, String expected) {
+        String type = response.mediaType().isEmpty() ? "of no stated type" : response.mediaType();
+        return new ApiException(
+                response.status(),
+                "expected " + expected + " from a clickledger node, but the answer (HTTP " + response.status() + ", "
+                        + type + ") is something else; check the URL, and any proxy on the way");
+    }
+
     /** The HTTP status, or 0 if no node answered. */
     public int status() {
         return status;
     }
 
     static String explain(Response response) {
-        String reason;
-        try {
-            JsonNode problem = ClientJson.MAPPER.readTree(response.body());
-            reason = problem.path(problem.has("detail") ? "detail" : "title").asString("");
-        } catch (JacksonException notJson) {
-            reason = "";
-        }
+        JsonNode problem = ClientJson.readOrMissing(response.body());
+        String reason = problem.path(problem.has("detail") ? "detail" : "title").asString("");
         return (reason.isEmpty() ? "the request was refused" : reason) + " (HTTP " + response.status() + ")";
     }
 }

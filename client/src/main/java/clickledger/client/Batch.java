@@ -65,7 +65,7 @@ public final class Batch {
             this.kind = kind;
         }
 
-        /** Adds an item that is already encoded: one JSON object in UTF-8, with no line break. */
+        /** Adds an item that is already encoded: one JSON object in UTF-8, with no line feed. */
         public void addJson(byte[] json, int offset, int length) {
             if (!hasRoomFor(length)) {
                 throw new IllegalArgumentException("a batch holds at most " + MAX_ITEMS + " items and 16 MiB");
@@ -77,8 +77,10 @@ public final class Batch {
             if (items == lineEnds.length) {
                 lineEnds = Arrays.copyOf(lineEnds, 2 * items);
             }
-            System.arraycopy(json, offset, body, bytes, length);
-            bytes += length;
+            for (int i = offset; i < offset + length; i++) {
+                // A node ends a line at CR too. To JSON a tab is the same: space between tokens, an error in a string.
+                body[bytes++] = json[i] == '\r' ? (byte) '\t' : json[i];
+            }
             body[bytes++] = '\n';
             lineEnds[items++] = bytes;
         }

@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import java.util.concurrent.RejectedExecutionException;
 import clickledger.client.http.Nodes;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,11 @@ final class Batcher {
             send();
         } else if (waiting.size() == 1) {
             long number = batchNumber;
-            nodes.schedule(() -> sendIfStillOpen(number), lingerMs);
+            try {
+                nodes.schedule(() -> sendIfStillOpen(number), lingerMs);
+            } catch (RejectedExecutionException closed) {
+                send();
+            }
         }
         return outcome;
     }

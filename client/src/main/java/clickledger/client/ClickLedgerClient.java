@@ -1,5 +1,7 @@
 package clickledger.client;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.client.http.ApiRequest;
@@ -28,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 public final class ClickLedgerClient implements AutoCloseable {
     private final Nodes nodes;
     private final SendBuffer buffer;
+    private final Set<Retried<?>> underWay = ConcurrentHashMap.newKeySet();
     private final Duration writeTimeout;
     private final Duration readTimeout;
     private final Batcher clicks;
@@ -66,14 +69,19 @@ public final class ClickLedgerClient implements AutoCloseable {
     }
 
     private CompletableFuture<Outcome> submit(Batcher batcher, byte[] json) {
-        int lineBytes = json.length + 1;
-        buffer.reserve(lineBytes);
+        SendBuffer.Room room = buffer.reserve(json.length + 1);
+        CompletableFuture<Outcome> outcome;
         try {
-            return releaseAfter(batcher.add(json), lineBytes);
+            outcome = releaseAfter(batcher.add(json), room);
         } catch (IllegalArgumentException tooLarge) {
-            buffer.release(lineBytes);
+            buffer.release(room);
             throw tooLarge;
         }
+        if (room.isAwaited()) {
+            // A flush has passed the batcher since the room was taken.
+            batcher.send();
+        }
+        return outcome;
     }
 
     /**
@@ -84,16 +92,23 @@ public final class ClickLedgerClient implements AutoCloseable {
         if (batch.size() == 0) {
             return CompletableFuture.completedFuture(new BatchResult(List.of(), 0));
         }
-        buffer.reserve(batch.body.length);
-        return releaseAfter(deliver(batch), batch.body.length);
+        SendBuffer.Room room = buffer.reserve(batch.body.length);
+        return releaseAfter(deliver(batch), room);
     }
 
     private CompletableFuture<BatchResult> deliver(Batch batch) {
-        return Delivery.start(nodes, batch, writeTimeout);
+        return start(new Delivery(nodes, batch, writeTimeout));
+    }
+
+    private <T> CompletableFuture<T> start(Retried<T> request) {
+        underWay.add(request);
+        request.result.whenComplete((_, _) -> underWay.remove(request));
+        request.send();
+        return request.result;
     }
 
     /** The caller's future completes first, so that {@link #flush} never returns ahead of it. */
-    private <T> CompletableFuture<T> releaseAfter(CompletableFuture<T> write, int bytes) {
+    private <T> CompletableFuture<T> releaseAfter(CompletableFuture<T> write, SendBuffer.Room room) {
         CompletableFuture<T> callers = new CompletableFuture<>();
         write.whenComplete((value, failure) -> {
             if (failure == null) {
@@ -101,16 +116,17 @@ public final class ClickLedgerClient implements AutoCloseable {
             } else {
                 callers.completeExceptionally(failure);
             }
-            buffer.release(bytes);
+            buffer.release(room);
         });
         return callers;
     }
 
-    /** Sends what is queued, and waits until no write is without an outcome. */
+    /** Sends what is queued, and waits until each write that came before this call has its outcome. */
     public void flush() {
+        long generation = buffer.endGeneration();
         clicks.send();
         verdicts.send();
-        buffer.awaitEmpty();
+        buffer.awaitGeneration(generation);
     }
 
     /** Reads a path such as {@code /v1/periods?limit=10}. Throws {@link ApiException} unless the answer is 2xx. */
@@ -150,6 +166,18 @@ public final class ClickLedgerClient implements AutoCloseable {
         return parse(request("DELETE", path, null));
     }
 
+    /** The bytes of a download. Throws {@link ApiException} unless the answer is 200, and of that media type. */
+    public byte[] download(String path, String mediaType) {
+        Response response = request("GET", path, null);
+        if (response.status() != 200) {
+            throw ApiException.of(response);
+        }
+        if (!response.mediaType().equals(mediaType)) {
+            throw ApiException.notFromANode(response, mediaType);
+        }
+        return response.body();
+    }
+
     /** Any request, with an optional body to encode as JSON. Returns the answer whatever its status and type. */
     public Response request(String method, String path, @Nullable Object body) {
         return join(call(method, path, body, !method.equals("POST")));
@@ -157,14 +185,18 @@ public final class ClickLedgerClient implements AutoCloseable {
 
     private CompletableFuture<Response> call(String method, String path, @Nullable Object body, boolean repeatable) {
         byte[] bytes = body == null ? new byte[0] : ClientJson.MAPPER.writeValueAsBytes(body);
-        return ApiCall.start(nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable));
+        return start(new ApiCall(nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable)));
     }
 
     private static JsonNode parse(Response response) {
         if (response.status() / 100 != 2) {
             throw ApiException.of(response);
         }
-        return ClientJson.MAPPER.readTree(response.body());
+        JsonNode answer = ClientJson.readOrMissing(response.body());
+        if (answer.isMissingNode()) {
+            throw ApiException.notFromANode(response, "JSON");
+        }
+        return answer;
     }
 
     private static <T> T join(CompletableFuture<T> future) {
@@ -175,7 +207,10 @@ public final class ClickLedgerClient implements AutoCloseable {
         }
     }
 
-    /** Waits for the outcomes of all writes, and disconnects. */
+    /**
+     * Waits for the outcomes of all writes, and disconnects. Other requests that are still under way fail. If the wait
+     * is interrupted, the unconfirmed items come back as {@link Outcome.Status#RETRY}.
+     */
     @Override
     public void close() {
         buffer.close();
@@ -183,6 +218,7 @@ public final class ClickLedgerClient implements AutoCloseable {
             flush();
         } finally {
             nodes.close();
+            underWay.forEach(Retried::abandon);
         }
     }
 }

@@ -1,15 +1,26 @@
 package clickledger.client;
 
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.Locale;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The JSON forms of the things that a client writes. */
+/** The JSON that a client writes and reads. */
 final class ClientJson {
     static final JsonMapper MAPPER = new JsonMapper();
 
     private ClientJson() {}
+
+    /** A missing node stands for a body that is not JSON, such as a proxy's error page. */
+    static JsonNode readOrMissing(byte[] body) {
+        try {
+            return MAPPER.readTree(body);
+        } catch (JacksonException _) {
+            return MAPPER.missingNode();
+        }
+    }
 
     static byte[] encode(Click click) {
         ObjectNode json = MAPPER.createObjectNode()
@@ -20,6 +31,9 @@ final class ClientJson {
                 .put("cost_micros", click.costMicros());
         if (click.source() != null) {
             json.put("source", click.source());
+        }
+        if (click.currency() != null) {
+            json.put("currency", click.currency());
         }
         return MAPPER.writeValueAsBytes(json);
     }

@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import clickledger.client.http.BaseUrl;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of a client that has not been opened yet. Start with {@link ClickLedgerClient#to}. */
 public final class ClientOptions {
-    final List<URI> urls;
+    /** Anything longer means "never", and would overflow as nanoseconds. */
+    private static final Duration LONGEST_WAIT = Duration.ofDays(100 * 365);
+
+    final List<BaseUrl> urls;
 
     @Nullable
     String token;
@@ -28,11 +32,7 @@ public final class ClientOptions {
 
     ClientOptions(List<URI> urls) {
         require(!urls.isEmpty(), "give at least one node's URL");
-        for (URI url : urls) {
-            boolean web = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
-            require(web && url.getHost() != null, "'" + url + "' is not an http:// or https:// URL");
-        }
-        this.urls = List.copyOf(urls);
+        this.urls = urls.stream().map(BaseUrl::of).toList();
     }
 
     public ClientOptions token(String token) {
@@ -51,7 +51,7 @@ public final class ClientOptions {
     public ClientOptions batching(int items, Duration linger) {
         require(items >= 1 && items <= Batch.MAX_ITEMS, "a batch holds 1 to " + Batch.MAX_ITEMS + " items");
         this.batchItems = items;
-        this.linger = linger;
+        this.linger = checked(linger);
         return this;
     }
 
@@ -78,24 +78,29 @@ public final class ClientOptions {
 
     /** A silent node has this long to answer a health check before its requests move to the others. */
     public ClientOptions stallTimeout(Duration timeout) {
-        this.stallTimeout = timeout;
+        this.stallTimeout = checked(timeout);
         return this;
     }
 
     /** An item that is still unconfirmed after this long is handed back with {@link Outcome.Status#RETRY}. */
     public ClientOptions writeTimeout(Duration timeout) {
-        this.writeTimeout = timeout;
+        this.writeTimeout = checked(timeout);
         return this;
     }
 
     /** How long any other request is waited for and repeated. */
     public ClientOptions readTimeout(Duration timeout) {
-        this.readTimeout = timeout;
+        this.readTimeout = checked(timeout);
         return this;
     }
 
     public ClickLedgerClient open() {
         return new ClickLedgerClient(this);
+    }
+
+    private static Duration checked(Duration wait) {
+        require(!wait.isNegative(), "a time to wait can't be negative");
+        return wait.compareTo(LONGEST_WAIT) > 0 ? LONGEST_WAIT : wait;
     }
 
     private static void require(boolean condition, String message) {

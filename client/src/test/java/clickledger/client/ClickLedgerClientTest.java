@@ -1,5 +1,11 @@
 package clickledger.client;
 
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import static clickledger.client.StubNode.ALL_ACCEPTED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -176,6 +182,136 @@ class ClickLedgerClientTest {
         }
         IntStream.range(0, Batch.MAX_ITEMS).forEach(_ -> batch.addJson("{}".getBytes(UTF_8), 0, 2));
         assertThat(batch.hasRoomFor(2)).isFalse();
+    }
+
+    @Test
+    void aCarriageReturnInAnItemDoesNotSplitIt() {
+        Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+        for (String item : List.of("{\"click_id\":\r\"a\"}", "{\"click_id\":\"b\"}\r")) {
+            batch.addJson(item.getBytes(UTF_8), 0, item.length());
+        }
+        assertThat(new Received("", "", batch.build().toString()).clickIds()).containsExactly("a", "b");
+    }
+
+    @Test
+    void trustsNoResultsForAnotherNumberOfItems() throws IOException {
+        try (StubNode node = StubNode.answering(new Answer(200, "{\"accepted\": 2, \"results\": []}"));
+                ClickLedgerClient client = ClickLedgerClient.to(node.url()).open()) {
+            assertThatThrownBy(client.submit(click("a"))::join).hasMessageContaining("results for 1 items");
+        }
+    }
+
+    @Test
+    void aStrangersPageIsNeitherAnAnswerNorADownload() throws IOException {
+        try (StubNode node = StubNode.answering(new Answer(200, "<html>Please sign in"));
+                ClickLedgerClient client = ClickLedgerClient.to(node.url()).open()) {
+            assertThatThrownBy(() -> client.get("/v1/status"))
+                    .isInstanceOf(ApiException.class)
+                    .hasMessageContaining("expected JSON from a clickledger node");
+            assertThatThrownBy(() -> client.download("/v1/lines.csv", "text/csv"))
+                    .hasMessageContaining("expected text/csv from a clickledger node");
+        }
+    }
+
+    @Test
+    void takesAnyLongTimeForNever() throws IOException {
+        Duration forever = ChronoUnit.FOREVER.getDuration();
+        try (StubNode node = StubNode.answering(UNAVAILABLE, ALL_ACCEPTED);
+                ClickLedgerClient client = ClickLedgerClient.to(node.url(), node.url())
+                        .writeTimeout(Duration.ofMillis(Long.MAX_VALUE))
+                        .readTimeout(forever)
+                        .stallTimeout(forever)
+                        .batching(2, forever)
+                        .open()) {
+            CompletableFuture<Outcome> outcome = client.submit(click("a"));
+            client.flush();
+            assertThat(outcome).isCompletedWithValue(Outcome.ACCEPTED);
+            assertThat(client.get("/v1/status").isObject()).isTrue();
+        }
+    }
+
+    @Test
+    void closingFailsTheReadsUnderWayAndAnyLaterOne() throws IOException {
+        try (ServerSocket silent = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+            ClickLedgerClient client = ClickLedgerClient.to("http://127.0.0.1:" + silent.getLocalPort())
+                    .readTimeout(NEVER)
+                    .connections(0, 1)
+                    .open();
+            var sent = client.getAsync("/v1/status");
+            var queued = client.getAsync("/v1/status");
+            try (var _ = silent.accept()) {
+                client.close();
+            }
+            for (var read : List.of(sent, queued, client.getAsync("/v1/status"))) {
+                assertThat(read).isCompletedExceptionally();
+                assertThat(read.exceptionNow()).isInstanceOf(ApiException.class);
+            }
+        }
+    }
+
+    @Test
+    void anInterruptedCloseHandsTheUnconfirmedItemsBack() throws IOException {
+        ClickLedgerClient client =
+                ClickLedgerClient.to(stoppedNode()).batching(2, NEVER).open();
+        List<CompletableFuture<Outcome>> outcomes = submit(client, "a", "b", "c");
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(client::close).isInstanceOf(CancellationException.class);
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(outcomes).allMatch(outcome -> outcome.resultNow().status() == Status.RETRY);
+    }
+
+    @Test
+    void aFlushWaitsForEarlierWritesOnly() throws Exception {
+        CompletableFuture<Answer> early = new CompletableFuture<>();
+        CompletableFuture<Answer> late = new CompletableFuture<>();
+        try (StubNode node = new StubNode(request -> (request.clickIds().contains("early") ? early : late).join());
+                ClickLedgerClient client =
+                        ClickLedgerClient.to(node.url()).batching(1, NEVER).open()) {
+            CompletableFuture<Outcome> first = client.submit(click("early"));
+            Thread flusher = Thread.ofPlatform().start(client::flush);
+            awaitWaiting(flusher);
+            CompletableFuture<Outcome> second = client.submit(click("late"));
+            early.complete(ALL_ACCEPTED);
+            flusher.join();
+            assertThat(first).isCompleted();
+            assertThat(second).isNotDone();
+            late.complete(ALL_ACCEPTED);
+        }
+    }
+
+    @Test
+    void flushesAndWritesOfManyThreadsLoseNoOutcome() throws Exception {
+        try (StubNode node = StubNode.answering(ALL_ACCEPTED);
+                ClickLedgerClient client =
+                        ClickLedgerClient.to(node.url()).batching(100, NEVER).open();
+                var threads = Executors.newFixedThreadPool(4)) {
+            Callable<Boolean> writer = () -> IntStream.range(0, 25).allMatch(_ -> {
+                CompletableFuture<Outcome> outcome = client.submit(click("a"));
+                client.flush();
+                return outcome.isDone();
+            });
+            assertThat(threads.invokeAll(Collections.nCopies(4, writer))).allMatch(Future::resultNow);
+        }
+    }
+
+    @Test
+    void aLargeBatchIsNotOvertakenWhileItWaitsForRoom() throws Exception {
+        SendBuffer buffer = new SendBuffer(100);
+        SendBuffer.Room first = buffer.reserve(10);
+        CompletableFuture<SendBuffer.Room> large = new CompletableFuture<>();
+        awaitWaiting(Thread.ofPlatform().start(() -> large.complete(buffer.reserve(1_000))));
+        Thread small = Thread.ofPlatform().start(() -> buffer.reserve(10));
+        awaitWaiting(small);
+        buffer.release(first);
+        buffer.release(large.join());
+        small.join();
+    }
+
+    private static void awaitWaiting(Thread thread) {
+        while (thread.getState() != Thread.State.WAITING) {
+            assertThat(thread.isAlive()).isTrue();
+            Thread.onSpinWait();
+        }
     }
 
     private static String stoppedNode() throws IOException {

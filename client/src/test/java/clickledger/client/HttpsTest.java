@@ -1,5 +1,8 @@
 package clickledger.client;
 
+import clickledger.client.http.BaseUrl;
+import java.util.HexFormat;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,7 +42,7 @@ class HttpsTest {
         Path storeFile = directory.resolve("server.p12");
         List<String> keytool = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
         keytool.addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", "node", "-dname", "CN=node"));
-        keytool.addAll(List.of("-ext", "san=ip:127.0.0.1", "-storepass", PASSWORD, "-keystore", storeFile.toString()));
+        keytool.addAll(List.of("-ext", "2.5.29.17=" + subjectAlternativeNames(), "-storepass", PASSWORD, "-keystore", storeFile.toString()));
         assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
 
         KeyStore store = KeyStore.getInstance(storeFile.toFile(), PASSWORD.toCharArray());
@@ -61,6 +64,16 @@ class HttpsTest {
             exchange.close();
         });
         server.start();
+    }
+
+    /** In DER, since keytool won't spell a name with an underscore. */
+    private static String subjectAlternativeNames() {
+        HexFormat hex = HexFormat.of();
+        StringBuilder names = new StringBuilder("87047f000001");
+        for (String name : List.of("two-addresses", "billing_node_1")) {
+            names.append("82").append(hex.toHexDigits((byte) name.length())).append(hex.formatHex(name.getBytes(US_ASCII)));
+        }
+        return "30" + hex.toHexDigits((byte) (names.length() / 2)) + names;
     }
 
     @AfterAll
@@ -90,11 +103,29 @@ class HttpsTest {
     }
 
     @Test
+    void verifiesTheNameAndNotTheAddressThatAnswered() {
+        try (ClickLedgerClient client = to("two-addresses").caFile(caFile).open()) {
+            assertThat(client.get("/v1/status").asInt()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void verifiesANameWithAnUnderscore() {
+        try (ClickLedgerClient listed = to("billing_node_1").caFile(caFile).open();
+                ClickLedgerClient other = to("billing_node_2").caFile(caFile).open();
+                ClickLedgerClient untrusting = to("billing_node_1").open()) {
+            assertThat(listed.get("/v1/status").asInt()).isEqualTo(7);
+            assertThatThrownBy(() -> other.get("/v1/status")).hasMessageContaining("matching billing_node_2");
+            assertThatThrownBy(() -> untrusting.get("/v1/status")).hasMessageContaining("certification path");
+        }
+    }
+
+    @Test
     void aBurstOfRequestsBeginsOnlyTwoHandshakesAtATime() throws IOException {
         ApiRequest request = new ApiRequest("GET", "/v1/status", "", new byte[0], Duration.ofMinutes(1), true);
         try (ServerSocket silent = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
                 Nodes nodes = new Nodes(
-                        List.of(URI.create("https://127.0.0.1:" + silent.getLocalPort())),
+                        List.of(BaseUrl.of(URI.create("https://127.0.0.1:" + silent.getLocalPort()))),
                         new Connector(null, caFile),
                         new Nodes.Limits(1, 0, 200, Duration.ofMinutes(1)))) {
             for (int i = 0; i < 100; i++) {

@@ -31,10 +31,14 @@ final class StubNode implements AutoCloseable {
     private final HttpServer server;
 
     StubNode(Function<Received, Answer> script) throws IOException {
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        this(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), script);
+    }
+
+    StubNode(InetSocketAddress address, Function<Received, Answer> script) throws IOException {
+        server = HttpServer.create(address, 0);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext("/health/ready", exchange -> reply(exchange, new Answer(200, "{}")));
-        server.createContext("/v1", exchange -> {
+        server.createContext("/", exchange -> {
             Received request = new Received(
                     exchange.getRequestURI().toString(),
                     exchange.getRequestHeaders().getFirst("Authorization"),
@@ -52,7 +56,11 @@ final class StubNode implements AutoCloseable {
     }
 
     String url() {
-        return "http://127.0.0.1:" + server.getAddress().getPort();
+        return "http://127.0.0.1:" + port();
+    }
+
+    int port() {
+        return server.getAddress().getPort();
     }
 
     private static void reply(HttpExchange exchange, Answer answer) throws IOException {

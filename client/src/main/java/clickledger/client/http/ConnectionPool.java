@@ -1,10 +1,11 @@
 package clickledger.client.http;
 
+import java.util.Objects;
+import java.util.Locale;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -13,7 +14,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
-import java.net.URI;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +27,8 @@ final class ConnectionPool {
     /** A TLS handshake costs a node as much as dozens of requests, so a slow moment must not bring thousands of them. */
     private static final int MAX_OPENING = 2;
 
-    private final URI url;
+    private final BaseUrl url;
+    private final Addresses addresses;
     private final EventLoop loop;
     private final Connector connector;
     private final int min;
@@ -38,8 +40,9 @@ final class ConnectionPool {
 
     private record Exchange(ApiRequest request, CompletableFuture<Response> answer) {}
 
-    ConnectionPool(URI url, EventLoop loop, Connector connector, int min, int max) {
+    ConnectionPool(BaseUrl url, Addresses addresses, EventLoop loop, Connector connector, int min, int max) {
         this.url = url;
+        this.addresses = addresses;
         this.loop = loop;
         this.connector = connector;
         this.min = min;
@@ -68,7 +71,7 @@ final class ConnectionPool {
     }
 
     private void dispatch() {
-        while (!waiting.isEmpty() && (!idle.isEmpty() || mayOpen(max))) {
+        while (!loop.isShuttingDown() && !waiting.isEmpty() && (!idle.isEmpty() || mayOpen(max))) {
             Exchange next = waiting.remove();
             if (idle.isEmpty() || mayOpen(min)) {
                 new Connection().open(next);
@@ -91,6 +94,7 @@ final class ConnectionPool {
 
     private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         private @Nullable Channel channel;
+        private @Nullable InetAddress address;
         private @Nullable Exchange exchange;
         private @Nullable Future<?> timer;
 
@@ -98,18 +102,23 @@ final class ConnectionPool {
             connections.add(this);
             opening++;
             carry(first);
-            Future<Channel> ready = connector.connect(url, loop, this);
-            ready.addListener(_ -> {
+            connector.connect(url, addresses, loop).whenComplete((opened, cause) -> {
+                if (!loop.inEventLoop()) {
+                    // The loop has shut down, and the client settles what is left.
+                    return;
+                }
                 opening--;
-                if (!ready.isSuccess()) {
-                    IOException failure = new UnreachableException(url, ready.cause());
+                if (opened == null) {
+                    IOException failure = new UnreachableException(url, cause);
                     failWaiting(failure);
                     fail(failure);
                 } else if (connections.contains(this)) {
-                    channel = ready.getNow();
+                    channel = opened.channel();
+                    address = opened.address();
+                    opened.answerTo(this);
                     write(channel, first);
                 } else {
-                    ready.getNow().close();
+                    opened.channel().close();
                 }
                 dispatch();
             });
@@ -118,19 +127,34 @@ final class ConnectionPool {
         void carry(Exchange next) {
             exchange = next;
             long timeoutMs = next.request.timeout().toMillis();
-            timer = loop.schedule(
-                    () -> fail(new IOException(url + " did not answer within " + timeoutMs + " ms")),
-                    timeoutMs,
-                    MILLISECONDS);
+            timer = loop.schedule(() -> timeOut(timeoutMs), timeoutMs, MILLISECONDS);
             if (channel != null) {
                 write(channel, next);
             }
         }
 
+        private void timeOut(long timeoutMs) {
+            IOException silent = new IOException(url + " did not answer within " + timeoutMs + " ms");
+            if (turnToAnotherAddress()) {
+                List<Connection> asStuck =
+                        idle.stream().filter(other -> Objects.equals(other.address, address)).toList();
+                asStuck.forEach(other -> other.fail(silent));
+            }
+            fail(silent);
+        }
+
+        private boolean turnToAnotherAddress() {
+            return address != null && addresses.avoid(address);
+        }
+
         private void write(Channel to, Exchange next) {
             try {
                 to.writeAndFlush(connector.encode(url, next.request))
-                        .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+                        .addListener(written -> {
+                            if (!written.isSuccess()) {
+                                broke(written.cause());
+                            }
+                        });
             } catch (IllegalArgumentException malformed) {
                 fail(new UnreachableException(url, malformed));
             }
@@ -143,10 +167,12 @@ final class ConnectionPool {
                 return;
             }
             long retryAfterMs = 1000L * message.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0);
-            Response response =
-                    new Response(message.status().code(), retryAfterMs, ByteBufUtil.getBytes(message.content()));
+            String mediaType = Objects.toString(HttpUtil.getMimeType(message), "").strip().toLowerCase(Locale.ROOT);
+            Response response = new Response(
+                    message.status().code(), mediaType, retryAfterMs, ByteBufUtil.getBytes(message.content()));
             Exchange finished = release();
-            if (HttpUtil.isKeepAlive(message)) {
+            // The node at another of the name's addresses may be able to serve.
+            if (HttpUtil.isKeepAlive(message) && !(response.status() == 503 && turnToAnotherAddress())) {
                 idle.add(this);
             } else {
                 connections.remove(this);
@@ -167,7 +193,11 @@ final class ConnectionPool {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            fail(new IOException(url + ": " + cause.getMessage(), cause));
+            broke(cause);
+        }
+
+        private void broke(Throwable cause) {
+            fail(new IOException(url + ": " + Objects.toString(cause.getMessage(), "the connection broke"), cause));
         }
 
         void fail(IOException failure) {

@@ -1,11 +1,12 @@
 package clickledger.client.http;
 
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -16,14 +17,13 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.Promise;
-import java.net.URI;
+import java.net.InetAddress;
 import java.nio.file.Path;
-import javax.net.ssl.SSLException;
+import java.security.cert.CertificateParsingException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the credentials: opens connections, with TLS if the URL asks for it, and signs requests. */
@@ -32,60 +32,90 @@ public final class Connector {
     private static final int MAX_RESPONSE_BYTES = 512 << 20;
 
     private final @Nullable String authorization;
-    private final @Nullable Path caFile;
-    private @Nullable SslContext tls;
+    private @Nullable Tls tls;
 
-    public Connector(@Nullable String token, @Nullable Path caFile) {
-        this.authorization = token == null ? null : "Bearer " + token;
-        this.caFile = caFile;
-        if (caFile != null) {
-            tls = newTlsContext(caFile);
+    /** A connection that can carry a request, once it has a handler for the answers. */
+    record Opened(Channel channel, InetAddress address) {
+        void answerTo(ChannelHandler handler) {
+            channel.pipeline().addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), handler);
         }
     }
 
-    /** Completes once the connection can carry a request. */
-    Future<Channel> connect(URI url, EventLoop loop, ChannelHandler handler) {
-        boolean secure = url.getScheme().equals("https");
-        int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
+    public Connector(@Nullable String token, @Nullable Path caFile) {
+        this.authorization = token == null ? null : "Bearer " + token;
+        if (caFile != null) {
+            tls = new Tls(caFile);
+        }
+    }
+
+    /** Tries each of the host's addresses in turn, and fails as the last one did. Completes on {@code loop}. */
+    CompletableFuture<Opened> connect(BaseUrl url, Addresses addresses, EventLoop loop) {
+        return addresses
+                .resolve()
+                .thenComposeAsync(all -> connectToAny(url, all, loop), loop)
+                .whenCompleteAsync(
+                        (opened, _) -> {
+                            if (opened != null) {
+                                addresses.prefer(opened.address());
+                            }
+                        },
+                        loop);
+    }
+
+    private CompletableFuture<Opened> connectToAny(BaseUrl url, List<InetAddress> addresses, EventLoop loop) {
+        CompletableFuture<Opened> first = connectTo(url, addresses.getFirst(), loop);
+        return addresses.size() == 1
+                ? first
+                : first.exceptionallyCompose(_ -> connectToAny(url, addresses.subList(1, addresses.size()), loop));
+    }
+
+    private CompletableFuture<Opened> connectTo(BaseUrl url, InetAddress address, EventLoop loop) {
         ChannelFuture connected = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        if (secure) {
-                            channel.pipeline().addLast(tls().newHandler(channel.alloc(), url.getHost(), port));
-                        }
-                        channel.pipeline()
-                                .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), handler);
-                    }
-                })
-                .connect(url.getHost(), port);
-        Promise<Channel> ready = loop.newPromise();
+                .handler(new CloseOnFailure())
+                .connect(address, url.port());
+        CompletableFuture<Opened> ready = new CompletableFuture<>();
         connected.addListener(_ -> {
-            SslHandler ssl =
-                    connected.isSuccess() ? connected.channel().pipeline().get(SslHandler.class) : null;
-            Future<?> last = ssl == null ? connected : ssl.handshakeFuture();
-            last.addListener(_ -> {
-                if (last.isSuccess()) {
-                    ready.setSuccess(connected.channel());
-                } else {
-                    ready.setFailure(last.cause());
-                }
-            });
+            if (connected.isSuccess()) {
+                ready.complete(new Opened(connected.channel(), address));
+            } else {
+                ready.completeExceptionally(connected.cause());
+            }
         });
-        return ready;
+        return url.secure() ? ready.thenCompose(opened -> shakeHands(url, opened)) : ready;
     }
 
-    FullHttpRequest encode(URI url, ApiRequest request) {
+    private CompletableFuture<Opened> shakeHands(BaseUrl url, Opened opened) {
+        Channel channel = opened.channel();
+        SslHandler ssl = tls().newHandler(channel.alloc(), url);
+        channel.pipeline().addFirst(ssl);
+        CompletableFuture<Opened> secured = new CompletableFuture<>();
+        ssl.handshakeFuture().addListener(handshake -> {
+            try {
+                if (handshake.isSuccess()) {
+                    Tls.verifyName(ssl, url.host());
+                    secured.complete(opened);
+                } else {
+                    secured.completeExceptionally(handshake.cause());
+                }
+            } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+                channel.close();
+                secured.completeExceptionally(e);
+            }
+        });
+        return secured;
+    }
+
+    FullHttpRequest encode(BaseUrl url, ApiRequest request) {
         FullHttpRequest message = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 HttpMethod.valueOf(request.method()),
-                request.path(),
+                url.path() + request.path(),
                 Unpooled.wrappedBuffer(request.body()));
         message.headers()
-                .set(HttpHeaderNames.HOST, url.getRawAuthority())
+                .set(HttpHeaderNames.HOST, url.authority())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
         if (request.body().length > 0) {
             message.headers().set(HttpHeaderNames.CONTENT_TYPE, request.contentType());
@@ -96,19 +126,23 @@ public final class Connector {
         return message;
     }
 
-    private synchronized SslContext tls() {
+    /** Reading the JVM's authorities is slow, so plain HTTP goes without. */
+    private synchronized Tls tls() {
         if (tls == null) {
-            tls = newTlsContext(caFile);
+            tls = new Tls(null);
         }
         return tls;
     }
 
-    private static SslContext newTlsContext(@Nullable Path caFile) {
-        try {
-            SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-            return (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new IllegalArgumentException("cannot read CA certificates from " + caFile, e);
+    /** Until a connection has its own handler, a failure is reported by the handshake's future, and not also logged. */
+    private static final class CloseOnFailure extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (context.pipeline().last() == this) {
+                context.close();
+            } else {
+                context.fireExceptionCaught(cause);
+            }
         }
     }
 }

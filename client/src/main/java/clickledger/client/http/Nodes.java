@@ -7,7 +7,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +26,7 @@ public final class Nodes implements AutoCloseable {
     /** Connections are counted over all nodes. */
     public record Limits(int threads, int minConnections, int maxConnections, Duration stallTimeout) {}
 
-    public Nodes(List<URI> urls, Connector connector, Limits limits) {
+    public Nodes(List<BaseUrl> urls, Connector connector, Limits limits) {
         loops = new MultiThreadIoEventLoopGroup(
                 limits.threads, new DefaultThreadFactory("clickledger-client", true), NioIoHandler.newFactory());
         List<EventLoop> each =
@@ -36,12 +35,15 @@ public final class Nodes implements AutoCloseable {
         int min = Math.ceilDiv(limits.minConnections, pools);
         int max = Math.ceilDiv(limits.maxConnections, pools);
         nodes = urls.stream()
-                .map(url -> new NodeEndpoint(
+                .map(url -> {
+                    Addresses addresses = new Addresses(url.host());
+                    return new NodeEndpoint(
                         each.stream()
-                                .map(loop -> new ConnectionPool(url, loop, connector, min, max))
+                                .map(loop -> new ConnectionPool(url, addresses, loop, connector, min, max))
                                 .toList(),
-                        new ConnectionPool(url, each.getFirst(), connector, 0, 1),
-                        limits.stallTimeout))
+                        new ConnectionPool(url, addresses, each.getFirst(), connector, 0, 1),
+                        limits.stallTimeout);
+                })
                 .toList();
         if (nodes.size() > 1) {
             each.getFirst().scheduleWithFixedDelay(this::watch, WATCH_INTERVAL_MS, WATCH_INTERVAL_MS, MILLISECONDS);
@@ -52,7 +54,10 @@ public final class Nodes implements AutoCloseable {
         return nodes.size();
     }
 
-    /** The future fails with an {@link java.io.IOException} if the node gives no answer. */
+    /**
+     * The future fails with an {@link java.io.IOException} if the node gives no answer. From {@link #close} on it may
+     * never complete, and this and {@link #schedule} throw {@link java.util.concurrent.RejectedExecutionException}.
+     */
     public CompletableFuture<Response> send(ApiRequest request) {
         int turn = 0;
         // After one round with no healthy node, the next is tried anyway.

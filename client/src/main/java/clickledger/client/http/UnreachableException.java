@@ -1,11 +1,10 @@
 package clickledger.client.http;
 
 import java.io.IOException;
-import java.net.URI;
 
 /** No connection could be made, so the request was certainly not received. */
 public final class UnreachableException extends IOException {
-    UnreachableException(URI url, Throwable cause) {
+    UnreachableException(BaseUrl url, Throwable cause) {
         super("cannot connect to " + url + ": " + rootMessage(cause), cause);
     }
 

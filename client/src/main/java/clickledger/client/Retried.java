@@ -1,0 +1,55 @@
+package clickledger.client;
+
+import clickledger.client.http.Nodes;
+import clickledger.client.http.ApiRequest;
+import clickledger.client.http.Response;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** Something that is sent again after pauses, until it is settled. Whatever goes wrong, its result completes. */
+abstract class Retried<T> {
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    final Nodes nodes;
+    private final Backoff backoff;
+
+    Retried(Nodes nodes, Duration timeout) {
+        this.nodes = nodes;
+        this.backoff = new Backoff(timeout);
+    }
+
+    abstract ApiRequest nextRequest();
+
+    /** Takes a try's response or else its failure, and tells whether the result is complete. After the last, it is. */
+    abstract boolean settle(@Nullable Response response, @Nullable Throwable failure, boolean lastTry);
+
+    /** Completes the result when no answer will come. */
+    abstract void giveUp(String why);
+
+    final void send() {
+        guarded(() -> nodes.send(nextRequest())
+                .whenComplete((response, failure) -> guarded(() -> {
+                    if (!settle(response, failure, backoff.expired())) {
+                        nodes.schedule(this::send, backoff.nextPauseMs(response));
+                    }
+                })));
+    }
+
+    /** For when the client's threads have ended. */
+    final void abandon() {
+        if (!result.isDone()) {
+            giveUp("the client was closed");
+        }
+    }
+
+    private void guarded(Runnable step) {
+        try {
+            step.run();
+        } catch (RejectedExecutionException closed) {
+            abandon();
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+        }
+    }
+}
