@@ -9,13 +9,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A request's body. It takes memory only as its bytes arrive or are unpacked, so a promise of length costs nothing. */
 final class Body {
     private static final int FIRST_BYTES = 32 << 10;
-    private static final int GZIP_BUFFER_BYTES = 8 << 10;
     private static final byte[] EMPTY = {};
 
     private final MemoryBudget.Lease lease;
@@ -72,14 +70,13 @@ final class Body {
         int wanted = Math.min(effortBytes, maxBytes) + 1;
         byte[] unpacked = EMPTY;
         int length = 0;
-        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes, 0, size), GZIP_BUFFER_BYTES)) {
+        try (InputStream in = Gzip.unpacking(new ByteArrayInputStream(bytes, 0, size))) {
             while (length == unpacked.length && length < wanted) {
                 unpacked = grow(unpacked, Math.min(wanted, doubled(length)));
                 length += in.readNBytes(unpacked, length, unpacked.length - length);
             }
         } catch (IOException e) {
-            String cause = e.getMessage() == null ? "it ends early" : e.getMessage();
-            throw Problem.invalid("Content-Encoding is gzip, but the body is not valid gzip: " + cause);
+            throw Problem.invalid("Content-Encoding is gzip, but the body is not valid gzip: " + Gzip.describe(e));
         }
         if (length > maxBytes) {
             throw tooLarge();

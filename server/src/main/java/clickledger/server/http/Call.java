@@ -11,7 +11,7 @@ public final class Call {
     private static final int MAX_LIMIT = 10_000;
     /** A plus sign that the client didn't escape arrives as a space. */
     private static final Pattern SPACE_BEFORE_OFFSET =
-            Pattern.compile("(?<=:\\d\\d(?:\\.\\d{1,9})?) (?=\\d\\d:\\d\\d$)");
+            Pattern.compile("(:\\d\\d(?:\\.\\d+)?) (?=\\d\\d:\\d\\d$)");
 
     private final Exchange exchange;
     private final Exchange.Asked asked;
@@ -59,15 +59,7 @@ public final class Call {
         if (variable != null) {
             return variable;
         }
-        List<String> values;
-        try {
-            values = asked.uri().parameters().getOrDefault(name, List.of());
-        } catch (IllegalArgumentException e) {
-            throw Problem.invalid("the query has a bad percent escape");
-        }
-        if (values.size() > 1) {
-            throw Problem.invalid(name + " is given more than once");
-        }
+        List<String> values = asked.uri().parameters().getOrDefault(name, List.of());
         return values.isEmpty() || values.getFirst().isEmpty() ? null : values.getFirst();
     }
 
@@ -96,7 +88,7 @@ public final class Call {
         // Zero is the same instant in every unit.
         return text.equals("0")
                 ? 0
-                : Values.timeMs(name, SPACE_BEFORE_OFFSET.matcher(text).replaceFirst("+"));
+                : Values.timeMs(name, SPACE_BEFORE_OFFSET.matcher(text).replaceFirst("$1+"));
     }
 
     public @Nullable Long optionalTimeMs(String name) {

@@ -15,7 +15,7 @@ public final class Csv {
 
     private static final String FORMULA_STARTS = "=+-@";
     private static final CsvMapper MAPPER =
-            CsvMapper.builder().enable(CsvWriteFeature.STRICT_CHECK_FOR_QUOTING).build();
+            CsvMapper.builder().enable(CsvWriteFeature.STRICT_CHECK_FOR_QUOTING).enable(CsvWriteFeature.QUOTE_STRINGS_WITH_LEADING_TRAILING_WHITESPACE).build();
     private static final CsvSchema SCHEMA = CsvSchema.emptySchema().withLineSeparator("\r\n");
 
     private Csv() {}
@@ -39,14 +39,14 @@ public final class Csv {
             case BigDecimal amount -> csv.writeNumber(amount.toPlainString());
             case Number number -> csv.writeNumber(number.toString());
             case Enum<?> constant -> csv.writeString(Values.nameOf(constant));
-            case String text -> csv.writeString(inert(text));
+            case String text -> csv.writeString(isFormula(text) ? "'" + text : text);
             default -> csv.writeString(value.toString());
         }
     }
 
     /** Spreadsheets skip white space and control characters before they look for a formula. */
-    private static String inert(String text) {
+    public static boolean isFormula(String text) {
         String start = text.trim().strip();
-        return !start.isEmpty() && FORMULA_STARTS.indexOf(start.charAt(0)) >= 0 ? "'" + text : text;
+        return !start.isEmpty() && FORMULA_STARTS.indexOf(start.charAt(0)) >= 0;
     }
 }

@@ -112,6 +112,7 @@ final class Dispatcher {
         if (!route.isOpen()) {
             exchange.caller = identify(exchange, head.headers().get(HttpHeaderNames.AUTHORIZATION));
             authorize(exchange.caller, route, match.variables().get("advertiser"));
+            QueryCheck.check(exchange.asked.uri(), route.parameters());
             exchange.lease.take(overheadBytes);
         }
         if (route.admission() != null) {

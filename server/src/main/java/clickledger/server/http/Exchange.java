@@ -1,5 +1,7 @@
 package clickledger.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -55,7 +57,7 @@ final class Exchange {
     Exchange(HttpRequest head, MemoryBudget.Lease lease) {
         this.lease = lease;
         asked = new Asked(
-                head, QueryStringDecoder.builder().semicolonIsNormalChar(true).build(originForm(head.uri())));
+                head, QueryStringDecoder.builder().semicolonIsNormalChar(true).build(originForm(asUtf8(head.uri()))));
         headOnly = head.method().equals(HttpMethod.HEAD);
         version = head.protocolVersion();
         keepAlive = HttpUtil.isKeepAlive(head);
@@ -82,6 +84,11 @@ final class Exchange {
 
     boolean takesBatches() {
         return route != null && route.takesBatches();
+    }
+
+    /** Netty reads each byte as a character, but what curl sends unescaped is UTF-8. */
+    private static String asUtf8(String target) {
+        return new String(target.getBytes(ISO_8859_1), UTF_8);
     }
 
     /** Proxies may send the whole URL. */

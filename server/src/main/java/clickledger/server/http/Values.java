@@ -26,6 +26,7 @@ public final class Values {
     private static final String UTC_FROM_ELSEWHERE = "-00:00";
 
     private static final Pattern OFFSET_WITHOUT_COLON = Pattern.compile(":\\d\\d(\\.\\d+)?[+-]\\d\\d(\\d\\d)?$");
+    private static final Pattern PAST_NANOSECONDS = Pattern.compile("(:\\d\\d\\.\\d{9})\\d+");
     private static final int MAX_QUOTED_CHARS = 48;
     private static final long NOT_DIGITS = -1;
     private static final long OVERFLOW = -2;
@@ -84,6 +85,10 @@ public final class Values {
             cause = "names a leap second that there never was";
         } catch (DateTimeException e) {
             String time = new String(text, offset, length);
+            String shorter = withoutExcessDigits(time);
+            if (shorter.length() < length) {
+                return timeMs(field, shorter);
+            }
             if (time.endsWith(UTC_FROM_ELSEWHERE)) {
                 return timeMs(field, time.substring(0, length - UTC_FROM_ELSEWHERE.length()) + "Z");
             }
@@ -93,6 +98,11 @@ public final class Values {
         }
         throw Problem.invalid(field + " " + quote(new String(text, offset, length)) + " " + cause
                 + "; send RFC 3339, such as 2027-01-05T12:00:03Z, or epoch milliseconds");
+    }
+
+    /** RFC 3339 allows any number of digits in a second, and parsers stop at nanoseconds. */
+    public static String withoutExcessDigits(String time) {
+        return PAST_NANOSECONDS.matcher(time).replaceFirst("$1");
     }
 
     public static long epochMs(String field, long number) {

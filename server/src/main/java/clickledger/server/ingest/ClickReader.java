@@ -9,7 +9,7 @@ import tools.jackson.core.JsonParser;
 /** Reads clicks straight into packed rows, with no object for each. */
 final class ClickReader extends ItemReader<ClickPart> {
     private static final Fields FIELDS =
-            Fields.of(List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros"), List.of("source"));
+            Fields.of(List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros"), List.of("source", "currency"));
     private static final int CLICK_ID = 0;
     private static final int ADVERTISER_ID = 1;
     private static final int AD_ID = 2;
@@ -18,6 +18,7 @@ final class ClickReader extends ItemReader<ClickPart> {
     private static final int SOURCE = 5;
     private static final int MAX_SOURCE_CHARACTERS = 128;
 
+    private final String currency;
     private final byte[] clickId = new byte[ClickIds.MAX_LENGTH];
     private final byte[] source = new byte[MAX_SOURCE_CHARACTERS * FieldReader.MAX_UTF8_BYTES_PER_CHARACTER];
     private int clickIdLength;
@@ -27,8 +28,10 @@ final class ClickReader extends ItemReader<ClickPart> {
     private long eventTimeMs;
     private long costMicros;
 
-    ClickReader() {
+    /** @param currency the code of the cluster's */
+    ClickReader(String currency) {
         super(FIELDS);
+        this.currency = currency;
     }
 
     @Override
@@ -39,7 +42,8 @@ final class ClickReader extends ItemReader<ClickPart> {
             case AD_ID -> adId = values.id(name, json);
             case EVENT_TIME -> eventTimeMs = values.timeMs(name, json);
             case COST_MICROS -> costMicros = values.costMicros(name, json);
-            default -> sourceLength = values.utf8(name, json, MAX_SOURCE_CHARACTERS, source);
+            case SOURCE -> sourceLength = values.utf8(name, json, MAX_SOURCE_CHARACTERS, source);
+            default -> values.requireCurrency(name, json, currency);
         }
     }
 

@@ -67,6 +67,21 @@ final class FieldReader {
         return cost;
     }
 
+    /** The code may be in either case. An empty one names no currency. */
+    void requireCurrency(String name, JsonParser json, String code) {
+        char[] text = charactersOf(name, json);
+        int offset = json.getStringOffset();
+        int length = json.getStringLength();
+        boolean same = length == code.length();
+        for (int i = 0; same && i < length; i++) {
+            same = Character.toUpperCase(text[offset + i]) == code.charAt(i);
+        }
+        if (!same && length > 0) {
+            throw Problem.invalid(name + " is " + Values.quote(json.getString()) + ", but this cluster bills in " + code
+                    + " and converts nothing");
+        }
+    }
+
     /** Copies text of up to {@code maxCharacters} into {@code into} as UTF-8, and returns the number of bytes. */
     int utf8(String name, JsonParser json, int maxCharacters, byte[] into) {
         char[] text = charactersOf(name, json);

@@ -31,6 +31,7 @@ public final class Gateway {
 
     private static final Reply ONE_CLICK_REPLY = Reply.json(ONE_CLICK_ACCEPTED);
 
+    private final String currency;
     private final Intake<ClickPart> clicks;
     private final Intake<VerdictPart> verdicts;
     private final ItemCounts clickCounts;
@@ -43,7 +44,8 @@ public final class Gateway {
             Id adId,
             Instant eventTime,
             long costMicros,
-            @Nullable String source) {}
+            @Nullable String source,
+            @Nullable String currency) {}
 
     /** What {@link VerdictReader} takes, for the API description. */
     record VerdictItem(
@@ -54,6 +56,7 @@ public final class Gateway {
             @Nullable Instant eventTime) {}
 
     public Gateway(ClusterSpec spec, Shards shards, Transport transport, PrometheusRegistry metrics) {
+        currency = spec.currency();
         clicks = new Intake<>(spec, shards, ClickPart::join, MAX_CLICKS_PER_SHARD, false);
         verdicts = new Intake<>(spec, shards, VerdictPart::join, MAX_VERDICTS_PER_SHARD, true);
         clickCounts = new ItemCounts(metrics, "attempts", clicks::unansweredItems);
@@ -75,7 +78,7 @@ public final class Gateway {
                         .takesBatchesOf(ClickItem.class, MAX_BODY_BYTES, clicks::admit)
                         .to(
                                 WriteAnswer.class,
-                                call -> clicks.take(call, new ClickReader())
+                                call -> clicks.take(call, new ClickReader(currency))
                                         .thenApply(answer -> reply(answer, clickCounts))),
                 Route.post("/v1/verdicts", "Void clicks, or retract voids")
                         .allow(Role.FRAUD)

@@ -94,6 +94,9 @@ class BatchParserTest {
                 arguments(with("cost_micros", "007"), "not valid JSON at or after 'cost_micros'"),
                 arguments(with("source", "\"" + "s".repeat(129) + "\""), "source has 129 characters"),
                 arguments(with("source", "\"\\ud83d\""), "source"),
+                arguments(with("currency", "\"JPY\""), "currency is 'JPY', but this cluster bills in USD"),
+                arguments(with("currency", "\"USDT\""), "currency is 'USDT'"),
+                arguments(with("currency", "840"), "currency must be a string"),
                 arguments(with("source", "7"), "source must be a string"),
                 arguments(with("extra", "[".repeat(5_000) + "]".repeat(5_000)), "nested more than 64 deep"),
                 arguments(with("cost_micros", "1,\"cost_micros\":2"), "cost_micros is given more than once"),
@@ -126,6 +129,9 @@ class BatchParserTest {
         "2027-01-05T12:00:59.999999999z, 2027-01-05T12:00:59.999Z",
         "2027-01-05T12:00:03.1Z, 2027-01-05T12:00:03.100Z",
         "2016-12-31T23:59:60Z, 2017-01-01T00:00:00Z",
+        "2027-01-05T12:00:03.1239999999Z, 2027-01-05T12:00:03.123Z",
+        "2027-01-05T21:00:03.123456789012345678901234567890+09:00, 2027-01-05T12:00:03.123Z",
+        "2027-01-05T12:00:03.000000000000-00:00, 2027-01-05T12:00:03Z",
         "1799150403120, 2027-01-05T12:00:03.120Z"
     })
     void readsTimes(String text, Instant expected) {
@@ -142,6 +148,12 @@ class BatchParserTest {
         assertThat(attempt)
                 .isEqualTo(new Attempt(
                         id.replace("\\", ""), Long.MAX_VALUE, Long.MAX_VALUE, NOW_MS, 1_000_000_000_000L, source));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"USD\"", "\"usd\"", "\"\"", "null"})
+    void takesTheClustersOwnCurrency(String currency) {
+        assertThat(only(with("currency", currency))).isEqualTo(only(click("x")));
     }
 
     @Test

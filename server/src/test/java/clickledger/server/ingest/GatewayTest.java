@@ -1,5 +1,7 @@
 package clickledger.server.ingest;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import static clickledger.server.http.FakeCluster.NOW_MS;
 import static clickledger.server.http.TestClient.click;
 import static clickledger.server.http.TestClient.gzip;
@@ -166,6 +168,34 @@ class GatewayTest {
         Answer damaged = client.post("/v1/clicks", badChecksum, "Content-Encoding", "gzip");
         assertThat(damaged.status()).isEqualTo(400);
         assertThat(damaged.header(TYPE)).isEqualTo("application/problem+json");
+        assertThat(cluster.attempts).isEmpty();
+    }
+
+    @Test
+    void takesGzipOfSeveralMembersOnlyIfEachIsWhole() {
+        byte[] first = gzip((click("a") + "\n").getBytes(UTF_8));
+        byte[] second = gzip((click("b") + "\n").getBytes(UTF_8));
+        byte[] both = ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+        List<byte[]> damaged = new ArrayList<>();
+        for (int length = first.length + 1; length < both.length; length++) {
+            damaged.add(Arrays.copyOf(both, length));
+        }
+        for (int at : new int[] {first.length, first.length + 1, first.length + 2, both.length - 1}) {
+            damaged.add(both.clone());
+            damaged.getLast()[at] ^= 1;
+        }
+
+        assertThat(damaged)
+                .map(body -> client.post("/v1/clicks", body, TYPE, NDJSON, "Content-Encoding", "gzip"))
+                .allMatch(answer -> answer.status() == 400 && answer.detail().contains("not valid gzip"));
+        assertThat(cluster.attempts).isEmpty();
+        client.post("/v1/clicks", both, TYPE, NDJSON, "Content-Encoding", "gzip");
+        assertThat(cluster.attempts).hasSize(2);
+    }
+
+    @Test
+    void aQueryThatAWriteWouldIgnoreStoresNothing() {
+        assertThat(client.post("/v1/clicks?dry_run=true", click("a")).detail()).contains("'dry_run'; it takes none");
         assertThat(cluster.attempts).isEmpty();
     }
 

@@ -111,7 +111,7 @@ class ParserFuzzTest {
                 Long.parseLong(json.get("ad_id").asString()),
                 time.matches("\\d+")
                         ? Long.parseLong(time)
-                        : OffsetDateTime.parse(time.toUpperCase(Locale.ROOT).replace(' ', 'T'))
+                        : OffsetDateTime.parse(time.toUpperCase(Locale.ROOT).replace(' ', 'T').replaceFirst("(\\.\\d{3})\\d+", "$1"))
                                 .toInstant()
                                 .toEpochMilli(),
                 json.get("cost_micros").longValue(),

@@ -90,6 +90,31 @@ class ReadsTest {
         return new InvoiceReads.Invoice(number, advertiserId, DAY, TOTAL, HUGE.negate(), BigInteger.TEN, HUGE);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            counts?from=0&to=0&ad_id=2          | no query parameter 'ad_id'; the nearest is as_of (it takes from, to,
+            counts.csv?from=0&to=0&asOf=0       | the nearest is as_of
+            counts?form=0&to=0                  | the nearest is from
+            ledger?ad=2                         | the nearest is ad_id
+            ledger?billing_period=2027-01-05    | the nearest is period
+            ledger?ad_id=                       | ad_id is empty
+            ads/2/clicks?from=0&to=0&source=%FC | source is not UTF-8
+            """)
+    void refusesAQueryThatItWouldOnlyPartlyObey(String path, String problem) {
+        Answer answer = client.get("/v1/advertisers/17/" + path);
+        assertThat(answer.status()).isEqualTo(400);
+        assertThat(answer.detail()).contains(problem);
+    }
+
+    @Test
+    void aTimeInAQueryMayHaveAnyNumberOfDigits() {
+        cluster.on(CountReads.ReadCounts.class, (_, _) -> new CountReads.Counts(NOW_MS, List.of(), null));
+        client.get("/v1/advertisers/17/counts?from=2027-01-05T21:00:00.000000000001+09:00&to=1799150460000&cursor=");
+        assertThat(cluster.asked(CountReads.ReadCounts.class))
+                .map(CountReads.ReadCounts::range)
+                .containsExactly(new TimeRange(NOW_MS, NOW_MS + 60_000));
+    }
+
     @Test
     void countsShowMoneyExactlyAndARevisionOnlyForOneAd() {
         CountReads.Window window = new CountReads.Window(NOW_MS, TOTAL, 3, NOW_MS + 120, true);
