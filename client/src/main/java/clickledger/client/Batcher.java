@@ -1,10 +1,10 @@
 package clickledger.client;
 
-import java.util.concurrent.RejectedExecutionException;
 import clickledger.client.http.Nodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 
 /** Gathers single items into batches, and hands each item its own outcome. */

@@ -1,7 +1,5 @@
 package clickledger.client;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.client.http.ApiRequest;
@@ -14,8 +12,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -185,7 +185,8 @@ public final class ClickLedgerClient implements AutoCloseable {
 
     private CompletableFuture<Response> call(String method, String path, @Nullable Object body, boolean repeatable) {
         byte[] bytes = body == null ? new byte[0] : ClientJson.MAPPER.writeValueAsBytes(body);
-        return start(new ApiCall(nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable)));
+        return start(
+                new ApiCall(nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable)));
     }
 
     private static JsonNode parse(Response response) {

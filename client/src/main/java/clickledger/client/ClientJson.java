@@ -1,9 +1,9 @@
 package clickledger.client;
 
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.Locale;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 

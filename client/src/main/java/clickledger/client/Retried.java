@@ -1,7 +1,7 @@
 package clickledger.client;
 
-import clickledger.client.http.Nodes;
 import clickledger.client.http.ApiRequest;
+import clickledger.client.http.Nodes;
 import clickledger.client.http.Response;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

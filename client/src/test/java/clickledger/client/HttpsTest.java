@@ -1,12 +1,11 @@
 package clickledger.client;
 
-import clickledger.client.http.BaseUrl;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.client.http.ApiRequest;
+import clickledger.client.http.BaseUrl;
 import clickledger.client.http.Connector;
 import clickledger.client.http.Nodes;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -23,6 +22,7 @@ import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -42,7 +42,13 @@ class HttpsTest {
         Path storeFile = directory.resolve("server.p12");
         List<String> keytool = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
         keytool.addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", "node", "-dname", "CN=node"));
-        keytool.addAll(List.of("-ext", "2.5.29.17=" + subjectAlternativeNames(), "-storepass", PASSWORD, "-keystore", storeFile.toString()));
+        keytool.addAll(List.of(
+                "-ext",
+                "2.5.29.17=" + subjectAlternativeNames(),
+                "-storepass",
+                PASSWORD,
+                "-keystore",
+                storeFile.toString()));
         assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
 
         KeyStore store = KeyStore.getInstance(storeFile.toFile(), PASSWORD.toCharArray());
@@ -71,7 +77,9 @@ class HttpsTest {
         HexFormat hex = HexFormat.of();
         StringBuilder names = new StringBuilder("87047f000001");
         for (String name : List.of("two-addresses", "billing_node_1")) {
-            names.append("82").append(hex.toHexDigits((byte) name.length())).append(hex.formatHex(name.getBytes(US_ASCII)));
+            names.append("82")
+                    .append(hex.toHexDigits((byte) name.length()))
+                    .append(hex.formatHex(name.getBytes(US_ASCII)));
         }
         return "30" + hex.toHexDigits((byte) (names.length() / 2)) + names;
     }

@@ -27,10 +27,13 @@ class UrlsTest {
     @CsvSource({"'',/v1", "/,/v1", "/billing,/billing/v1", "/ad%20billing/eu/,/ad%20billing/eu/v1"})
     void keepsThePathOfABaseUrl(String path, String sent) throws IOException {
         try (StubNode node = StubNode.answering(ALL_ACCEPTED);
-                ClickLedgerClient client = ClickLedgerClient.to(node.url() + path).open()) {
+                ClickLedgerClient client =
+                        ClickLedgerClient.to(node.url() + path).open()) {
             client.submit(CLICK).join();
             client.get("/v1/periods?limit=1");
-            assertThat(node.received).map(Received::target).containsExactly(sent + "/clicks", sent + "/periods?limit=1");
+            assertThat(node.received)
+                    .map(Received::target)
+                    .containsExactly(sent + "/clicks", sent + "/periods?limit=1");
         }
     }
 
@@ -46,8 +49,8 @@ class UrlsTest {
     @Test
     void leavesAnAddressWhoseNodeCannotServe() throws IOException {
         try (StubNode second = StubNode.answering(ALL_ACCEPTED);
-                StubNode first = new StubNode(
-                        new InetSocketAddress("127.0.0.2", second.port()), _ -> new Answer(503, "{}"));
+                StubNode first =
+                        new StubNode(new InetSocketAddress("127.0.0.2", second.port()), _ -> new Answer(503, "{}"));
                 ClickLedgerClient client = to("two-addresses", second).open()) {
             assertThat(client.submit(CLICK).join().confirmed()).isTrue();
             assertThat(client.submit(CLICK).join().confirmed()).isTrue();
@@ -69,7 +72,8 @@ class UrlsTest {
 
     @Test
     void namesAHostThatHasNoAddress() {
-        try (ClickLedgerClient client = ClickLedgerClient.to("http://unlisted:7400").open()) {
+        try (ClickLedgerClient client =
+                ClickLedgerClient.to("http://unlisted:7400").open()) {
             assertThatThrownBy(() -> client.get("/v1/status"))
                     .hasMessageStartingWith("cannot connect to http://unlisted:7400: ");
         }

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -15,63 +17,87 @@ import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvReadFeature;
 import tools.jackson.dataformat.csv.CsvSchema;
 
-/** CSV with a header. The header is the first line with a {@code click_id} column, and its separator is the file's. */
+/**
+ * CSV with a header. The header is the first line with a {@code click_id} column, and its separator is the file's. Files
+ * that were joined have a header again, which holds for the rows after it.
+ */
 final class CsvRows implements RowSource {
-    private static final String SEPARATORS = ",;\t|";
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final int MAX_LINES_ABOVE_HEADER = 50;
     private static final CsvMapper CSV =
             CsvMapper.builder().enable(CsvReadFeature.TRIM_SPACES).build();
-    private static final Pattern OUTER_SPACE = Pattern.compile("^[\\s\\h]+|[\\s\\h]+$");
 
-    /** What our own CSV puts before text that a spreadsheet would run. */
-    private static final Pattern FORMULA_GUARD = Pattern.compile("^'(?=\\s*[=+@-])");
+    /** How an export tells a spreadsheet to leave a value as text. */
+    private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
 
-    /** What a spreadsheet makes of a long number. */
-    private static final Pattern ROUNDED = Pattern.compile("\\d(?:[.,]\\d+)?E\\+\\d+");
+    private static final Pattern SPLIT_NUMBER = Pattern.compile("\\d{1,3};\\d{3}(\\.\\d+)?");
 
     private final BufferedReader text;
+    private final WantedFields fields;
     private final char separator;
-    private final List<String> columns;
-    private final long headerLine;
+    private final long firstHeaderLine;
+    private CsvHeader header;
 
-    private CsvRows(BufferedReader text, char separator, List<String> columns, long headerLine) {
+    private CsvRows(BufferedReader text, WantedFields fields, char separator, CsvHeader header, long headerLine) {
         this.text = text;
+        this.fields = fields;
         this.separator = separator;
-        this.columns = columns;
-        this.headerLine = headerLine;
+        this.header = header;
+        this.firstHeaderLine = headerLine;
     }
 
-    /** Reads up to the header, which must have each of the {@code required} columns, and none that is read twice. */
-    static CsvRows open(BufferedReader text, List<String> required, List<String> optional) throws IOException {
+    /** Reads up to the header. */
+    static CsvRows open(BufferedReader text, WantedFields fields) throws IOException {
+        boolean allText = true;
         for (int line = 1; line <= MAX_LINES_ABOVE_HEADER; line++) {
-            String header = text.readLine();
-            for (int i = 0; header != null && i < SEPARATORS.length(); i++) {
-                List<String> columns = keys(header, SEPARATORS.charAt(i));
-                if (columns.contains("clickid")) {
-                    check(columns, required, optional, line);
-                    return new CsvRows(text, SEPARATORS.charAt(i), columns, line);
+            String content = text.readLine();
+            if (content == null) {
+                break;
+            }
+            if (content.indexOf('\0') >= 0) {
+                throw new IOException("it " + FileOptions.NOT_TEXT);
+            }
+            allText &= FileOptions.wasText(content);
+            List<String> names = List.of();
+            char separator = 0;
+            // "click_id;" is a column's name to every separator, and two columns to the right one.
+            for (char candidate : SEPARATORS) {
+                List<String> split = split(content, candidate);
+                if (split.size() > names.size() && split.stream().anyMatch(WantedFields::namesClickId)) {
+                    names = split;
+                    separator = candidate;
                 }
             }
+            if (!names.isEmpty()) {
+                return new CsvRows(text, fields, separator, CsvHeader.of(names, fields, line), line);
+            }
         }
-        throw new IOException("it is not JSON, and has no CSV header with a click_id column");
+        throw new IOException(
+                allText
+                        ? "it is not JSON, and has no CSV header with a click_id column"
+                        : "it " + FileOptions.NOT_TEXT);
     }
 
     @Override
     public void read(Listener listener) throws IOException {
-        long line = headerLine;
+        long line = firstHeaderLine;
         try (JsonParser parser = CSV.reader(schema(separator)).createParser(text)) {
             while (parser.nextToken() == JsonToken.START_ARRAY) {
-                List<String> cells = new ArrayList<>();
+                List<String> values = new ArrayList<>();
                 while (parser.nextToken() == JsonToken.VALUE_STRING) {
-                    if (cells.isEmpty()) {
-                        line = headerLine + parser.currentTokenLocation().getLineNr();
+                    if (values.isEmpty()) {
+                        line = firstHeaderLine + parser.currentTokenLocation().getLineNr();
                     }
-                    cells.add(OUTER_SPACE.matcher(parser.getString()).replaceAll(""));
+                    values.add(parser.getString());
                 }
-                hand(line, cells, listener);
+                if (isHeader(values)) {
+                    header = CsvHeader.of(values, fields, line);
+                } else if (!values.stream().allMatch(CsvRows::isEmpty)) {
+                    hand(line, values, listener);
+                }
             }
         } catch (JacksonException e) {
-            throw new IOException("after line " + line + ": " + e.getOriginalMessage(), e);
+            throw new IOException("it can't be read past line " + line + ": " + e.getOriginalMessage(), e);
         }
     }
 
@@ -80,53 +106,102 @@ final class CsvRows implements RowSource {
         return separator == ',';
     }
 
-    private void hand(long line, List<String> cells, Listener listener) {
-        Map<String, String> values = new HashMap<>();
-        for (int i = 0; i < cells.size(); i++) {
-            if (!cells.get(i).isEmpty()) {
-                if (i >= columns.size()) {
-                    listener.badRow(
-                            line, "it has more values than the header has columns; quote any with a " + separator);
-                    return;
+    /** One value that says {@code click_id} may be data, but not in that column or beside another field's name. */
+    private boolean isHeader(List<String> values) {
+        for (int i = 0; i < values.size(); i++) {
+            String value = values.get(i);
+            if (WantedFields.namesClickId(value) && !value.startsWith("'") && Artifacts.inId(value) == null) {
+                return i == header.clickIdColumn()
+                        || values.stream()
+                                        .filter(name -> fields.named(name) != null)
+                                        .count()
+                                > 1;
+            }
+        }
+        return false;
+    }
+
+    private void hand(long line, List<String> values, Listener listener) {
+        if (values.stream().anyMatch(this::swallowsRows)) {
+            listener.badRow(
+                    line,
+                    "a quote (\") opens a value here that runs over what look like more rows, and none of them was"
+                            + " read; double the quotes within a value, and put it in quotes");
+        } else if (isTooLong(values)) {
+            listener.badRow(line, "it has more values than the header has columns; quote any with a " + separator);
+        } else {
+            Map<String, Cell> cells = new HashMap<>();
+            header.columns().forEach((field, column) -> {
+                Cell cell = column < values.size() ? cell(field, values.get(column)) : null;
+                if (cell != null) {
+                    cells.put(field, cell);
                 }
-                values.put(columns.get(i), FORMULA_GUARD.matcher(cells.get(i)).replaceFirst(""));
-            }
-        }
-        String clickId = values.getOrDefault("clickid", "");
-        if (ROUNDED.matcher(clickId).matches()) {
-            listener.badRow(line, "click_id " + clickId + " was rounded by a spreadsheet; keep that column as text");
-        } else if (!values.isEmpty() && !isHeader(values)) {
-            listener.row(line, values);
+            });
+            listener.row(
+                    line,
+                    cells,
+                    values.size() >= header.namedWidth()
+                            ? null
+                            : "it has " + values.size() + " values, and the header " + header.namedWidth()
+                                    + " columns; it may have been cut short");
         }
     }
 
-    /** Files that were joined have the header again. */
-    private static boolean isHeader(Map<String, String> values) {
-        return values.entrySet().stream().allMatch(value -> value.getKey().equals(RowSource.key(value.getValue())));
+    /** Two stray quotes in one column make valid CSV of the rows between them, with a row's separators in one value. */
+    private boolean swallowsRows(String value) {
+        return CsvGuard.hasLineBreak(value)
+                && !CsvGuard.isGuarded(false, value)
+                && value.chars().filter(c -> c == separator).count() >= header.namedWidth() - 1;
     }
 
-    private static List<String> keys(String header, char separator) {
-        List<String> keys = new ArrayList<>();
-        try (JsonParser parser = CSV.reader(schema(separator)).createParser(header)) {
+    /**
+     * A separator within a value moves the values after it, so even an empty one past the end can mean damage. It is
+     * only padding if the last column is one that is checked, and no two values can be the halves of a number.
+     */
+    private boolean isTooLong(List<String> values) {
+        if (!IntStream.range(header.width(), values.size()).allMatch(i -> isEmpty(values.get(i)))) {
+            return true;
+        }
+        return values.size() > header.width()
+                && (!header.columns().containsValue(header.width() - 1)
+                        || (separator == ',' && hasSplitNumber(values)));
+    }
+
+    private static boolean hasSplitNumber(List<String> values) {
+        return IntStream.range(1, values.size())
+                .anyMatch(i -> SPLIT_NUMBER
+                        .matcher(values.get(i - 1) + ";" + values.get(i))
+                        .matches());
+    }
+
+    private @Nullable Cell cell(String field, String written) {
+        boolean clickId = field.equals(WantedFields.CLICK_ID);
+        if (CsvGuard.isGuarded(clickId, written)) {
+            return new Cell(written.substring(1), Cell.Form.EXACT);
+        }
+        Matcher formula = TEXT_FORMULA.matcher(written);
+        String value = formula.matches() ? formula.group(1) : written;
+        // Plain space that the parser left was within quotes, and may be part of an id.
+        String text = clickId && value.chars().allMatch(c -> c >= ' ' && c <= '~')
+                ? value
+                : CsvGuard.OUTER_SPACE.matcher(value).replaceAll("");
+        boolean absent = text.isEmpty() || (Artifacts.isNull(text) && !fields.required.contains(field));
+        return absent ? null : new Cell(text, Cell.Form.PLAIN);
+    }
+
+    private static boolean isEmpty(String value) {
+        return value.chars().allMatch(c -> Character.isWhitespace(c) || Character.isSpaceChar(c));
+    }
+
+    private static List<String> split(String line, char separator) {
+        List<String> values = new ArrayList<>();
+        try (JsonParser parser = CSV.reader(schema(separator)).createParser(line)) {
             for (parser.nextToken(); parser.nextToken() == JsonToken.VALUE_STRING; ) {
-                keys.add(RowSource.key(parser.getString()));
+                values.add(parser.getString());
             }
-            return keys;
+            return values;
         } catch (JacksonException _) {
             return List.of();
-        }
-    }
-
-    private static void check(List<String> columns, List<String> required, List<String> optional, int line)
-            throws IOException {
-        for (String name : Stream.concat(required.stream(), optional.stream()).toList()) {
-            int first = columns.indexOf(RowSource.key(name));
-            if (first < 0 && required.contains(name)) {
-                throw new IOException("the header on line " + line + " has no column " + name);
-            }
-            if (first != columns.lastIndexOf(RowSource.key(name))) {
-                throw new IOException("the header on line " + line + " has the column " + name + " twice");
-            }
         }
     }
 

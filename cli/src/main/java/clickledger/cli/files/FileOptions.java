@@ -2,6 +2,7 @@ package clickledger.cli.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.server.http.Gzip;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,16 +11,24 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
-import java.util.List;
-import java.util.zip.GZIPInputStream;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How to read a file of clicks or verdicts, where the file itself can't say. */
 public final class FileOptions {
+    /** What is said of any bytes that can't be decoded, whatever they are. */
+    static final String NOT_TEXT = "is not text in UTF-8, or in the encoding given. Save a workbook as CSV, convert"
+            + " Parquet to CSV, and give gzip a name that ends in .gz. For another encoding, name the file's with"
+            + " --encoding";
+
     private static final int LOOK_AHEAD_CHARS = 4096;
+    /** An array, or an object that goes on in the next line. */
+    private static final Pattern SPREAD_JSON = Pattern.compile("\\[|\\{(\\V*[,{\\[])?\\h*\\R");
 
     @Option(
             names = "--zone",
@@ -53,26 +62,70 @@ public final class FileOptions {
         if (Files.isDirectory(file)) {
             throw new IOException("it is a folder");
         }
-        InputStream stored = file.toString().equals("-") ? System.in : Files.newInputStream(file);
         BOMInputStream bytes = BOMInputStream.builder()
-                .setInputStream(file.toString().endsWith(".gz") ? new GZIPInputStream(stored) : stored)
+                .setInputStream(file.toString().equals("-") ? System.in : unpacked(file))
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         return new BufferedReader(
                 new InputStreamReader(bytes, bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : encoding));
     }
 
+    static boolean wasText(String decoded) {
+        return decoded.indexOf('\uFFFD') < 0;
+    }
+
     /** The first character tells JSON from CSV. */
-    static RowSource rows(BufferedReader text, List<String> required, List<String> optional) throws IOException {
-        text.mark(LOOK_AHEAD_CHARS);
-        int first = text.read();
-        for (int read = 1; read < LOOK_AHEAD_CHARS && Character.isWhitespace(first); read++) {
-            first = text.read();
+    static RowSource rows(BufferedReader text, WantedFields fields) throws IOException {
+        String start = peekAtFirstLine(text);
+        if (!start.startsWith("{") && !start.startsWith("[")) {
+            return CsvRows.open(text, fields);
         }
-        if (first < 0) {
-            throw new IOException("it is empty");
+        if (start.startsWith("\0", 1)) {
+            throw new IOException("it " + NOT_TEXT);
+        }
+        return new JsonRows(text, fields, !SPREAD_JSON.matcher(start).lookingAt());
+    }
+
+    /** From the first character that is not space, with the line's end. It waits for no more, as the rest may be live. */
+    private static String peekAtFirstLine(BufferedReader text) throws IOException {
+        text.mark(LOOK_AHEAD_CHARS);
+        StringBuilder line = new StringBuilder();
+        for (int read = 0; read < LOOK_AHEAD_CHARS - 1; read++) {
+            int next = text.read();
+            if (next < 0) {
+                if (line.isEmpty()) {
+                    throw new IOException("it is empty");
+                }
+                break;
+            }
+            if (!line.isEmpty() || !Character.isWhitespace(next)) {
+                line.append((char) next);
+                if (next == '\n' || next == '\r') {
+                    break;
+                }
+            }
         }
         text.reset();
-        return first == '{' || first == '[' ? new JsonRows(text, first == '[') : CsvRows.open(text, required, optional);
+        return line.toString();
+    }
+
+    /** Damage within gzip shows only in the checksum after it, so a file is checked whole before any row is read. */
+    private static InputStream unpacked(Path file) throws IOException {
+        if (!file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")) {
+            return Files.newInputStream(file);
+        }
+        if (Files.isRegularFile(file)) {
+            if (Files.size(file) == 0) {
+                throw new IOException("it is empty");
+            }
+            try (InputStream stored = Files.newInputStream(file)) {
+                try (InputStream check = Gzip.unpacking(stored)) {
+                    IOUtils.consume(check);
+                } catch (IOException e) {
+                    throw new IOException("it is not valid gzip: " + Gzip.describe(e) + "; none of it was sent", e);
+                }
+            }
+        }
+        return Gzip.unpacking(Files.newInputStream(file));
     }
 }

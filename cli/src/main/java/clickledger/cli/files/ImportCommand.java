@@ -22,7 +22,7 @@ public final class ImportCommand implements Callable<Integer> {
             arity = "1..*",
             paramLabel = "FILE",
             description =
-                    "With click_id, advertiser_id, ad_id, event_time, cost_micros and perhaps source; - is standard input.")
+                    "With click_id, advertiser_id, ad_id, event_time, cost_micros and perhaps source and currency; - is standard input.")
     private List<Path> files;
 
     @Mixin
@@ -48,18 +48,19 @@ public final class ImportCommand implements Callable<Integer> {
 
         @Override
         public List<String> optionalColumns() {
-            return List.of("source");
+            return List.of("source", "currency");
         }
 
         @Override
         public Click item(InputRow row, Path file) {
             return new Click(
-                    row.text("click_id"),
+                    row.newId("click_id"),
                     row.wholeNumber("advertiser_id"),
                     row.wholeNumber("ad_id"),
                     row.time("event_time"),
                     row.wholeNumber("cost_micros"),
-                    row.optionalText("source"));
+                    row.optionalText("source"),
+                    row.optionalText("currency"));
         }
 
         @Override

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One row's values, read as people write them. What could mean two things is a {@link BadRow}, never a guess. */
-record InputRow(Map<String, String> values, Times times, boolean commaGroupsDigits) {
+record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits) {
     private static final Pattern WHOLE = Pattern.compile("\\+?\\d+(?:[.,]0+)?");
     private static final Pattern GROUPED =
             Pattern.compile("[1-9]\\d{0,2}([,.'’\\h])\\d{3}(?:\\1\\d{3})*(?:(?!\\1)[.,]0+)?");
@@ -16,23 +16,31 @@ record InputRow(Map<String, String> values, Times times, boolean commaGroupsDigi
     /** 250.000 is a quarter of a million in Berlin, and 250 in London. */
     private static final Pattern ONE_MARK = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
 
-    private static final char UNDECODABLE = '\uFFFD';
+    /** From here on, floating point has gaps between whole numbers. */
+    private static final long FIRST_INEXACT = 1L << 53;
 
     @Nullable
     String optionalText(String field) {
-        String text = values.get(RowSource.key(field));
-        if (text != null && text.indexOf(UNDECODABLE) >= 0) {
-            throw new BadRow(field + " has bytes that are no text in this encoding; name the file's with --encoding");
-        }
-        return text;
+        return cells.containsKey(field) ? text(field) : null;
     }
 
     String text(String field) {
-        String text = optionalText(field);
-        if (text == null) {
-            throw new BadRow(field + " is missing");
+        return cell(field).text();
+    }
+
+    /** The id to store a click under. A wrong one is billed, so even a JSON string must look like an id. */
+    String newId(String field) {
+        Cell cell = cell(field);
+        if (cell.form() == Cell.Form.PLAIN && !cell.text().equals(cell.text().strip())) {
+            throw doubt(field, cell, "has space around it, within its quotes");
         }
-        return text;
+        return cell.form() == Cell.Form.EXACT ? cell.text() : withoutArtifact(field, cell);
+    }
+
+    /** The id of a stored click, which may be anything. */
+    String storedId(String field) {
+        Cell cell = cell(field);
+        return cell.form() == Cell.Form.PLAIN ? withoutArtifact(field, cell) : cell.text();
     }
 
     long wholeNumber(String field) {
@@ -51,10 +59,20 @@ record InputRow(Map<String, String> values, Times times, boolean commaGroupsDigi
             throw new BadRow(field + " " + Values.quote(text) + " is not a whole number written in full");
         }
         try {
-            return new BigDecimal(digits.replace(',', '.')).longValueExact();
+            BigDecimal number = new BigDecimal(digits.replace(',', '.'));
+            if (number.scale() > 0 && number.longValueExact() >= FIRST_INEXACT) {
+                throw new BadRow(field + " " + Values.quote(text)
+                        + " has been through floating point, which rounds such numbers; keep that column as text");
+            }
+            return number.longValueExact();
         } catch (ArithmeticException _) {
             throw new BadRow(field + " " + Values.quote(text) + " is too large");
         }
+    }
+
+    @Nullable
+    Long optionalWholeNumber(String field) {
+        return cells.containsKey(field) ? wholeNumber(field) : null;
     }
 
     Instant time(String field) {
@@ -63,6 +81,33 @@ record InputRow(Map<String, String> values, Times times, boolean commaGroupsDigi
 
     @Nullable
     Instant optionalTime(String field) {
-        return optionalText(field) == null ? null : time(field);
+        return cells.containsKey(field) ? time(field) : null;
+    }
+
+    private Cell cell(String field) {
+        Cell cell = cells.get(field);
+        if (cell == null) {
+            throw new BadRow(field + " is missing");
+        }
+        if (cell.form() == Cell.Form.OTHER) {
+            throw new BadRow(field + " must be a string or a number, not " + cell.text());
+        }
+        if (!FileOptions.wasText(cell.text())) {
+            throw new BadRow(field + " " + FileOptions.NOT_TEXT);
+        }
+        return cell;
+    }
+
+    private static String withoutArtifact(String field, Cell cell) {
+        String diagnosis = Artifacts.inId(cell.text());
+        if (diagnosis != null) {
+            throw doubt(field, cell, diagnosis);
+        }
+        return cell.text();
+    }
+
+    private static BadRow doubt(String field, Cell cell, String diagnosis) {
+        return new BadRow(field + " " + Values.quote(cell.text()) + " " + diagnosis
+                + " (if it really is the id, write it in CSV with an apostrophe in front)");
     }
 }

@@ -1,39 +1,35 @@
 package clickledger.cli.files;
 
+import clickledger.server.http.Values;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One JSON object a line, or one array of them. Only in the first does broken JSON spare the rows after it. */
-record JsonRows(BufferedReader text, boolean isArray) implements RowSource {
-    private static final JsonMapper JSON = JsonMapper.builder()
-            .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
-            .build();
+/**
+ * JSON objects, alone or in arrays. Only if they are one a line does broken JSON spare the rows after it. A number is
+ * handed on as it was written, so that one that has been through floating point still shows it.
+ */
+record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) implements RowSource {
+    /** Only a click that the API listed has this. */
+    private static final String LISTED = "received_at";
+
+    private record Property(String name, @Nullable Cell value) {}
 
     @Override
     public void read(Listener listener) throws IOException {
-        if (isArray) {
-            readArray(listener);
-            return;
-        }
-        long line = 1;
-        for (String json = text.readLine(); json != null; json = text.readLine(), line++) {
-            try {
-                if (!json.isBlank()) {
-                    hand(line, JSON.readTree(json), listener);
-                }
-            } catch (JacksonException e) {
-                listener.badRow(line, "it is not one whole JSON object: " + e.getOriginalMessage());
-            }
+        if (oneALine) {
+            readLines(listener);
+        } else {
+            readStream(listener);
         }
     }
 
@@ -42,38 +38,101 @@ record JsonRows(BufferedReader text, boolean isArray) implements RowSource {
         return false;
     }
 
-    private void readArray(Listener listener) throws IOException {
+    private void readLines(Listener listener) throws IOException {
         long line = 1;
-        try (JsonParser parser = JSON.reader()
-                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                .createParser(text)) {
-            while (parser.nextToken() == JsonToken.START_ARRAY) {
-                while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    line = parser.currentTokenLocation().getLineNr();
-                    hand(line, parser.readValueAsTree(), listener);
+        for (String json = text.readLine(); json != null; json = text.readLine(), line++) {
+            // Files that were joined each bring their byte order mark.
+            try (JsonParser parser =
+                    JsonMapper.shared().createParser(json.startsWith("\uFEFF") ? json.substring(1) : json)) {
+                if (parser.nextToken() != null) {
+                    List<Property> row = readObject(parser);
+                    if (parser.nextToken() == null) {
+                        hand(line, row, listener);
+                    } else {
+                        listener.badRow(line, "it is not one whole JSON object: another value follows the first");
+                    }
                 }
+            } catch (JacksonException e) {
+                listener.badRow(line, "it is not one whole JSON object: " + describe(e));
             }
-            if (parser.hasCurrentToken()) {
-                throw new IOException("after line " + line + ": something follows the array");
-            }
-        } catch (JacksonException e) {
-            throw new IOException("after line " + line + ": " + e.getOriginalMessage(), e);
         }
     }
 
-    private static void hand(long line, JsonNode row, Listener listener) {
-        if (row == null || !row.isObject()) {
+    private void readStream(Listener listener) throws IOException {
+        JsonParser parser = JsonMapper.shared().createParser(text);
+        try (parser) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                boolean outerArray = token == JsonToken.START_ARRAY
+                        && parser.streamReadContext().getNestingDepth() == 1;
+                if (!outerArray && token != JsonToken.END_ARRAY) {
+                    hand(parser.currentTokenLocation().getLineNr(), readObject(parser), listener);
+                }
+            }
+        } catch (JacksonException e) {
+            throw new IOException(
+                    "it is not valid JSON at line " + parser.currentLocation().getLineNr() + ": " + describe(e), e);
+        }
+    }
+
+    /** Reads to the end of the value at which the parser stands. Null if that is no object. */
+    private static @Nullable List<Property> readObject(JsonParser parser) {
+        if (parser.currentToken() != JsonToken.START_OBJECT) {
+            parser.skipChildren();
+            return null;
+        }
+        List<Property> properties = new ArrayList<>();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            Cell value = switch (parser.nextToken()) {
+                case VALUE_NULL -> null;
+                case VALUE_STRING ->
+                    parser.getString().isEmpty() ? null : new Cell(parser.getString(), Cell.Form.STRING);
+                case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new Cell(parser.getString(), Cell.Form.PLAIN);
+                case START_OBJECT -> new Cell("an object", Cell.Form.OTHER);
+                case START_ARRAY -> new Cell("an array", Cell.Form.OTHER);
+                default -> new Cell(parser.getString(), Cell.Form.OTHER);
+            };
+            parser.skipChildren();
+            properties.add(new Property(name, value));
+        }
+        return properties;
+    }
+
+    /** As in the API, a field's own name counts, and a look-alike beside it is some other property. */
+    private void hand(long line, @Nullable List<Property> row, Listener listener) {
+        if (row == null) {
             listener.badRow(line, "it is not a JSON object");
             return;
         }
-        Map<String, String> values = new HashMap<>();
-        for (Map.Entry<String, JsonNode> field : row.properties()) {
-            JsonNode value = field.getValue();
-            String text = value.isContainer() ? value.toString() : value.isNull() ? "" : value.asString();
-            if (!text.isEmpty()) {
-                values.put(RowSource.key(field.getKey()), text);
+        boolean listed = has(row, LISTED);
+        Map<String, String> names = new HashMap<>();
+        Map<String, Cell> cells = new HashMap<>();
+        for (Property property : row) {
+            String field = fields.named(property.name);
+            if (field == null || (!field.equals(property.name) && has(row, field))) {
+                continue;
+            }
+            String earlier = names.put(field, property.name);
+            if (earlier != null) {
+                listener.badRow(
+                        line,
+                        "it has " + field + " twice, as " + Values.quote(earlier) + " and "
+                                + Values.quote(property.name));
+                return;
+            }
+            Cell cell = property.value;
+            if (cell != null) {
+                boolean exact = listed && cell.form() == Cell.Form.STRING;
+                cells.put(field, exact ? new Cell(cell.text(), Cell.Form.EXACT) : cell);
             }
         }
-        listener.row(line, values);
+        listener.row(line, cells, null);
+    }
+
+    private static boolean has(List<Property> row, String name) {
+        return row.stream().anyMatch(property -> property.name.equals(name));
+    }
+
+    private static String describe(JacksonException failure) {
+        return failure instanceof UnexpectedEndOfInputException ? "it ends early" : failure.getOriginalMessage();
     }
 }

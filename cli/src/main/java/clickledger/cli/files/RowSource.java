@@ -1,14 +1,19 @@
 package clickledger.cli.files;
 
 import java.io.IOException;
-import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A file's rows as text, by the {@link #key} of each column. */
+/** A file's rows as text. */
 interface RowSource {
     interface Listener {
-        /** An empty or null value is left out. */
-        void row(long line, Map<String, String> values);
+        /**
+         * Takes a row that could be split into values.
+         *
+         * @param cells by the names of the {@link WantedFields}; an empty or null value is left out
+         * @param flaw what is wrong with the row even if each of its values is good
+         */
+        void row(long line, Map<String, Cell> cells, @Nullable String flaw);
 
         void badRow(long line, String problem);
     }
@@ -18,9 +23,4 @@ interface RowSource {
 
     /** Whether a comma within a number can only group its digits. */
     boolean commaGroupsDigits();
-
-    /** {@code Click ID}, {@code clickId} and {@code click_id} are one column. */
-    static String key(String name) {
-        return name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
-    }
 }

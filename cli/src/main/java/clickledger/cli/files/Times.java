@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -16,41 +17,48 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads times: epoch milliseconds, or year first in the usual spellings, or by the user's pattern. */
 final class Times {
     private static final DateTimeFormatter YEAR_FIRST = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
-            .appendPattern("[uuuu-M-d][uuuu/M/d]['T'][ ]H:mm[:ss]")
+            .appendPattern("[uuuu-M-d][uuuu/M/d]['T'][ ]H:mm[:ss")
             .optionalStart()
             .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
             .optionalEnd()
-            .appendPattern("[ ][XXX][XX][X]")
+            .appendPattern("][ ][XXX][XX][X]")
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
+    private static final Pattern EPOCH = Pattern.compile("(\\d{1,18})([.,]\\d+)?");
+    private static final Pattern UTC = Pattern.compile(" ?(UTC|GMT)$");
+    private static final List<DateTimeFormatter> ZONE_NAMES = List.of(
+            DateTimeFormatter.ofPattern("z", Locale.ENGLISH), DateTimeFormatter.ofPattern("zzzz", Locale.ENGLISH));
 
     private final DateTimeFormatter format;
+    /** Null unless the pattern has a zone's name. */
+    private final @Nullable DateTimeFormatter zoneIdFormat;
+
     private final @Nullable ZoneId zone;
 
     Times(@Nullable String pattern, @Nullable ZoneId zone) {
-        this.format = pattern == null
-                ? YEAR_FIRST
-                : new DateTimeFormatterBuilder()
-                        .parseCaseInsensitive()
-                        .appendPattern(pattern)
-                        .parseDefaulting(ChronoField.ERA, 1)
-                        .toFormatter(Locale.ENGLISH)
-                        .withResolverStyle(ResolverStyle.STRICT);
+        TimePattern own = pattern == null ? null : new TimePattern(pattern);
+        this.format = own == null ? YEAR_FIRST : own.formatter();
+        this.zoneIdFormat = own != null && own.hasZoneName() ? own.zoneIdFormatter() : null;
         this.zone = zone;
     }
 
     Instant parse(String field, String text) {
         try {
-            if (format == YEAR_FIRST && text.matches("\\d{1,18}(\\.0+)?")) {
-                return Instant.ofEpochMilli(Values.epochMs(field, Long.parseLong(text.replaceFirst("\\..*", ""))));
+            Matcher epoch = EPOCH.matcher(text);
+            if (format == YEAR_FIRST && epoch.matches()) {
+                return Instant.ofEpochMilli(Values.epochMs(field, Long.parseLong(epoch.group(1))));
             }
-            String spelt = format == YEAR_FIRST ? text.replaceFirst(" ?(UTC|GMT)$", "Z") : text;
+            String spelt = format == YEAR_FIRST
+                    ? Values.withoutExcessDigits(UTC.matcher(text).replaceFirst("Z"))
+                    : text;
             return instant(field, text, format.parse(spelt)).truncatedTo(ChronoUnit.MILLIS);
         } catch (Problem problem) {
             throw new BadRow(problem.detail());
@@ -64,8 +72,19 @@ final class Times {
 
     private Instant instant(String field, String text, TemporalAccessor parsed) {
         LocalDateTime local = LocalDateTime.from(parsed);
-        ZoneId own = parsed.query(TemporalQueries.zone());
-        ZoneId in = own == null ? zone : own;
+        ZoneOffset offset = parsed.query(TemporalQueries.offset());
+        if (offset != null) {
+            return local.toInstant(offset);
+        }
+        ZoneId in = parsed.query(TemporalQueries.zoneId());
+        if (in == null) {
+            in = zone;
+        } else if (zoneIdFormat != null) {
+            in = spelledOut(zoneIdFormat, text);
+            if (in == null) {
+                return byZoneName(field, text, local);
+            }
+        }
         if (in == null) {
             throw new BadRow(field + " " + Values.quote(text) + " has no offset; name its time zone with --zone");
         }
@@ -75,5 +94,37 @@ final class Times {
                     + "; give its offset");
         }
         return local.toInstant(offsets.getFirst());
+    }
+
+    /** The text's zone if it can mean only one thing. {@code CET} is an id too, but one with a summer time. */
+    private static @Nullable ZoneId spelledOut(DateTimeFormatter zoneIdFormat, String text) {
+        try {
+            ZoneId id = zoneIdFormat.parse(text, ZoneId::from);
+            return id.getId().contains("/") || id.getRules().isFixedOffset() ? id : null;
+        } catch (DateTimeException _) {
+            return null;
+        }
+    }
+
+    /** Zones share names like {@code BST} and {@code CST}, and Java picks one of them. So the user must say which. */
+    private Instant byZoneName(String field, String text, LocalDateTime local) {
+        if (zone != null) {
+            for (ZoneOffset offset : zone.getRules().getValidOffsets(local)) {
+                ZonedDateTime time = ZonedDateTime.ofStrict(local, offset, zone);
+                if (ZONE_NAMES.stream().anyMatch(name -> hasWord(text, name.format(time)))) {
+                    return time.toInstant();
+                }
+            }
+        }
+        throw new BadRow(field + " " + Values.quote(text) + " has a zone's name, "
+                + (zone == null
+                        ? "and those are ambiguous; say which zone it is with --zone"
+                        : "but not the one that " + zone + " had at that time"));
+    }
+
+    private static boolean hasWord(String text, String word) {
+        return Pattern.compile("(?i)(?<!\\p{L})" + Pattern.quote(word) + "(?!\\p{L})")
+                .matcher(text)
+                .find();
     }
 }

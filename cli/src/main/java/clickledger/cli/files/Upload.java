@@ -86,12 +86,15 @@ final class Upload<T> {
 
     private void send(Path file, @Nullable ClickLedgerClient client) throws IOException {
         try (BufferedReader text = options.open(file)) {
-            RowSource source = FileOptions.rows(text, kind.requiredColumns(), kind.optionalColumns());
+            RowSource source = FileOptions.rows(text, new WantedFields(kind.requiredColumns(), kind.optionalColumns()));
             source.read(new RowSource.Listener() {
                 @Override
-                public void row(long line, Map<String, String> values) {
+                public void row(long line, Map<String, Cell> cells, @Nullable String flaw) {
                     try {
-                        T item = kind.item(new InputRow(values, times, source.commaGroupsDigits()), file);
+                        T item = kind.item(new InputRow(cells, times, source.commaGroupsDigits()), file);
+                        if (flaw != null) {
+                            throw new BadRow(flaw);
+                        }
                         add(new Sent(file, line, submit(client, item)));
                     } catch (BadRow | IllegalArgumentException bad) {
                         badRow(line, String.valueOf(bad.getMessage()));

@@ -48,7 +48,7 @@ public record VerdictFiles(
             String publicWhy = row.optionalText("public_reason");
             return new Verdict(
                     id != null ? id : verdictId != null ? verdictId : idOf(file),
-                    row.text("click_id"),
+                    row.storedId("click_id"),
                     action(row.optionalText("action")),
                     why != null ? why : reason,
                     row.optionalTime("event_time"),

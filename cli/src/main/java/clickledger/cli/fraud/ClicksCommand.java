@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.billing.Query;
+import clickledger.cli.files.CsvGuard;
 import clickledger.client.ClickLedgerClient;
 import clickledger.server.http.Csv;
 import java.io.IOException;
@@ -56,7 +57,8 @@ public final class ClicksCommand implements Callable<Integer> {
             } else {
                 print(List.of(COLUMNS));
                 clicks.map(click -> COLUMNS.stream()
-                                .map(column -> click.path(column).asString(""))
+                                .map(column -> CsvGuard.guarded(
+                                        column, click.path(column).asString("")))
                                 .toList())
                         .gather(Gatherers.windowFixed(ROWS_A_WRITE))
                         .forEach(this::print);

@@ -6,18 +6,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.Main;
+import clickledger.server.http.Csv;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 
 /** What {@code import} and {@code void} make of files, as {@code --dry-run} shows it. */
 class FileReadingTest {
@@ -49,7 +58,18 @@ class FileReadingTest {
                 "click_id\tadvertiser_id\tad_id\tevent_time\tcost_micros\tsource\r"
                         + "c1\t17\t9007199254740993\t2027/1/5 12:00:03.000 UTC\t1 250 000\tCafé\r",
                 "\n" + CLICK,
-                "[\n" + CLICK + "]"
+                "[\n" + CLICK + "]",
+                HEADER + "=\"c1\",17,=\"9007199254740993\",2027-01-05T12:00:03.000999999999Z,1250000,Café",
+                "cost_micros,note\n\n" + HEADER + "source,cost_micros,event_time,ad_id,advertiser_id,click_id\n"
+                        + "Café,1250000,1799150403000.5,9007199254740993,17,c1\n",
+                """
+                {
+                  "clickid": "partner-77", "click_id": "c1", "adid": "38400000-8cf0", "_source": {"a": [1]},
+                  "advertiser_id": "17", "ad_id": 9007199254740993, "source": "Café",
+                  "event_time": "2027-01-05T12:00:03Z",
+                  "Cost micros": 1250000.0
+                }
+                """
             })
     void readsTheSameClickHoweverItWasSaved(String content) throws IOException {
         assertThat(run("import", content, UTF_8)).as(err.toString()).isZero();
@@ -72,6 +92,10 @@ class FileReadingTest {
             c,1,1,2027-02-30T12:00:03Z,1            | is not a date with a time
             c,1,1,1799150403,1                      | seconds
             c,1,1,1799150403000,1,250,000           | more values than the header has columns
+            c,1,1,1799150403000,250,000,            | more values than the header has columns
+            c,1,1,1799150403000,25                  | it has 5 values, and the header 6 columns
+            c,1,1,1799150403.123,1,                 | looks like epoch seconds
+            c,1,9007199254740992.0,1799150403000,1, | ad_id '9007199254740992.0' has been through floating point
             c,1,,1799150403000,1                    | ad_id is missing
             c,1,1,1799150403000,1,Café              | name the file's with --encoding
             """)
@@ -81,6 +105,251 @@ class FileReadingTest {
                 .isEqualTo(1);
         assertThat(err.toString().lines()).hasSize(2).first().asString().contains("rows.txt:6: ", problem);
         assertThat(out.toString().lines()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            NULL                   | mark for no value
+            (null)                 | mark for no value
+            \\N                     | mark for no value
+            nan                    | mark for no value
+            undefined              | mark for no value
+            -                      | mark for no value
+            `#N/A`                 | spreadsheet's error
+            `#WERT!`               | spreadsheet's error
+            `#DIV/0!`              | spreadsheet's error
+            {click_id}             | placeholder
+            ${GCLID}               | placeholder
+            1.0000169349117864e+19 | was rounded
+            1.0000169349117864E19  | was rounded
+            1e+19                  | was rounded
+            12345.0                | written as a number
+            b'c1'                  | wrapped
+            ['c1']                 | wrapped
+            '12345                 | wrapped
+            UUID('0194f6c2')       | wrapped
+            Optional[c1]           | wrapped
+            """)
+    void refusesWhatAProgramLeftInPlaceOfAnIdUnlessItIsGuarded(String id, String problem) throws IOException {
+        assertThat(run("import", HEADER + id + ",1,1,1799150403000,1,\n", UTF_8))
+                .isEqualTo(1);
+        assertThat(run("import", CLICK.replace("c1", id.replace("\\", "\\\\")), UTF_8))
+                .isEqualTo(1);
+        assertThat(run("void", "click_id\n" + id, UTF_8)).isEqualTo(1);
+        assertThat(err.toString().lines().filter(line -> line.contains("click_id '" + id + "' ")))
+                .hasSize(3)
+                .allMatch(line -> line.contains(problem));
+        assertThat(out).hasToString("");
+
+        assertThat(run("import", HEADER + "'" + id + ",1,1,1799150403000,1,\n", UTF_8))
+                .isZero();
+        assertThat(run("void", CLICK.replace("c1", id.replace("\\", "\\\\")), UTF_8))
+                .isZero();
+        assertThat(printed("click_id")).containsExactly(id, id);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "0",
+                "007",
+                "1e19",
+                "-8446574724591687616",
+                "1799150403.17",
+                "{0194F6C2-01}",
+                "#17",
+                "'a",
+                "a+b/c=="
+            })
+    void takesIdsThatAreOnlyUnusual(String id) throws IOException {
+        assertThat(run("import", HEADER + id + ",1,1,1799150403000,1,\n", UTF_8))
+                .isZero();
+        assertThat(printed("click_id")).containsExactly(id);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "click_id":"c1" | "click_id":{"$oid":"c1"}       | click_id must be a string or a number, not an object
+            "click_id":"c1" | "click_id":true                | click_id must be a string or a number, not true
+            "click_id":"c1" | "click_id":1.5e17              | was rounded
+            "click_id":"c1" | "clickId":"a","Click ID":"b"   | click_id twice, as 'clickId' and 'Click ID'
+            "click_id":"c1" | "click_id":"a","click_id":"b"  | click_id twice
+            "click_id":"c1" | "click_id":null,"clickid":"b"  | click_id is missing
+            9007199254740993 | 9.007199254740992E15          | not a whole number written in full
+            "source":"Café" | "_source":{"a":1}              | source must be a string or a number
+            """)
+    void refusesJsonThatDoesNotSayOneThing(String good, String bad, String problem) throws IOException {
+        assertThat(run("import", CLICK.replace(good, bad), UTF_8)).isEqualTo(1);
+        assertThat(err.toString()).contains("rows.txt:1: ", problem);
+        assertThat(out).hasToString("");
+    }
+
+    @Test
+    void aNullInAnOptionalColumnIsNoValueAndACurrencyIsPassedOn() throws IOException {
+        String rows = "currency," + HEADER + "EUR,a,1,1,1799150403000,1,NULL\n\\N,b,1,1,1799150403000,1,unknown\n";
+        assertThat(run("import", rows, UTF_8)).isZero();
+        assertThat(printed("source")).containsExactly(null, "unknown");
+        assertThat(printed("currency")).containsExactly("EUR", null);
+    }
+
+    @Test
+    void strayQuotesDoNotHideTheRowsBetweenThem() throws IOException {
+        String rows = "click_id\treason\na\t\"red shoes\nb\tscreen 27\"\nc\t\"two\nlines\"\n";
+        assertThat(run("void", rows, UTF_8)).isEqualTo(1);
+        assertThat(err.toString()).contains("rows.txt:2: a quote");
+        assertThat(printed("click_id")).containsExactly("c");
+    }
+
+    @Test
+    void aLaterHeaderMustHaveTheColumnsToo() throws IOException {
+        String rows =
+                HEADER + "a,1,1,1799150403000,1,\nclick_id,campaign,creative,ts,price,x\nb,2,2,1799150403000,2,\n";
+        assertThat(run("import", rows, UTF_8)).isEqualTo(1);
+        assertThat(err.toString()).contains("the header on line 3 has no column advertiser_id");
+        assertThat(printed("click_id")).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "click_id;\r\na;\r\nb;\r\n",
+                "click_id\t\na\nb\t",
+                "|click_id|\n|a|\n|b|",
+                "click_id\na\nClick ID\nb"
+            })
+    void anEmptyColumnIsNoPartOfAnId(String rows) throws IOException {
+        assertThat(run("void", rows, UTF_8)).isZero();
+        assertThat(printed("click_id")).containsExactly("a", "b");
+    }
+
+    @Test
+    void whatIsListedIsReadBackUnchanged() throws IOException {
+        String[] pieces = {
+            "'",
+            "'",
+            "\"",
+            " ",
+            ",",
+            ";",
+            "|",
+            "=",
+            "-",
+            "+",
+            "@",
+            "#",
+            "\\",
+            "a",
+            "1",
+            ".0",
+            "E+7",
+            "NULL",
+            "#N/A",
+            "b",
+            "click_id",
+            "source",
+            "{",
+            "}",
+            "(",
+            ")"
+        };
+        String[] inSourcesOnly = {"\n", "\r", "\r\n", "\t", "\u00A0", "é", "\u0001", ",,,,,,\n"};
+        Random random = new Random(11);
+        List<String> ids = new ArrayList<>();
+        List<String> sources = new ArrayList<>();
+        List<List<String>> rows = new ArrayList<>(List.of(List.of(HEADER.strip().split(","))));
+        for (int i = 0; i < 20_000; i++) {
+            ids.add(joined(random, pieces, pieces));
+            sources.add(joined(random, pieces, inSourcesOnly));
+            rows.add(List.of(
+                    CsvGuard.guarded("click_id", ids.getLast()),
+                    "1",
+                    "1",
+                    "1799150403000",
+                    "1",
+                    CsvGuard.guarded("source", sources.getLast())));
+        }
+        String listing = new String(Csv.rows(rows), UTF_8);
+
+        assertThat(run("import", listing, UTF_8)).as(err.toString()).isZero();
+        assertThat(printed("click_id")).isEqualTo(ids);
+        assertThat(printed("source")).isEqualTo(sources);
+        out.getBuffer().setLength(0);
+        assertThat(run("void", listing, UTF_8)).as(err.toString()).isZero();
+        assertThat(printed("click_id")).isEqualTo(ids);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2026-06-03 09:00 BST           | Europe/London   | 2026-06-03T08:00:00Z
+            2026-06-03 09:00 BST           |                 | BST' has a zone's name, and those are ambiguous
+            2026-06-03 09:00 GMT           | Europe/London   | 2026-06-03T09:00:00Z
+            2026-06-03 09:00 UTC           |                 | 2026-06-03T09:00:00Z
+            2026-06-03 09:00 GMT+02:00     |                 | 2026-06-03T07:00:00Z
+            2026-06-03 09:00 Asia/Tokyo    | UTC             | 2026-06-03T00:00:00Z
+            2026-06-03 09:00 CST           | Asia/Shanghai   | 2026-06-03T01:00:00Z
+            2026-06-03 09:00 CST           | America/Chicago | not the one that America/Chicago had
+            2026-06-03 09:00 EST           |                 | are ambiguous
+            2026-06-03 09:00 CET           |                 | are ambiguous
+            2026-10-25 02:30 CEST          | Europe/Berlin   | 2026-10-25T00:30:00Z
+            2026-10-25 02:30 CET           | Europe/Berlin   | 2026-10-25T01:30:00Z
+            """)
+    void takesAZonesNameOnlyWhereItMeansOneThing(String time, String zone, String result) throws IOException {
+        List<String> options = new ArrayList<>(List.of("--time-format", "uuuu-MM-dd HH:mm z"));
+        options.addAll(zone == null ? List.of() : List.of("--zone", zone));
+        run("void", "click_id,event_time\na," + time, UTF_8, options.toArray(String[]::new));
+        assertThat(out.toString() + err).contains(result);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            uuuu-MM-dd HH:MM                    | names the month twice, as MM and MM
+            uuuu-MM-dd HH[:MM]                  | names the month twice
+            yyyy-mm-dd HH:mm                    | names the minute twice
+            uuuu-MM-dd HH:hh                    | names the hour twice, as HH and hh
+            uuuu-MM-dd HH:mm:ss.sss             | names the second twice
+            [uuuu-MM-dd][dd.MM.uuuu] HH:mm['m'] | 2027-01-05T12:01:00Z
+            """)
+    void refusesAPatternThatNamesAFieldTwice(String pattern, String result) throws IOException {
+        run("void", "click_id,event_time\na,2027-01-05 12:01", UTF_8, "--time-format", pattern, "--zone", "UTC");
+        assertThat(out.toString() + err).contains(result).hasLineCount(1);
+    }
+
+    @Test
+    void sendsNothingOfAGzipFileWithAnyDamage() throws IOException {
+        ByteArrayOutputStream members = new ByteArrayOutputStream();
+        int second = 0;
+        for (int i = 0; i < 2; i++) {
+            second = members.size();
+            try (OutputStream member = new GZIPOutputStream(members)) {
+                member.write(CLICK.getBytes(UTF_8));
+            }
+        }
+        byte[] whole = members.toByteArray();
+        for (int at : new int[] {second + 1, second + 9, second + 30, whole.length - 5}) {
+            assertThat(run("import", "rows.gz", Arrays.copyOf(whole, at))).isEqualTo(1);
+        }
+        for (int at : new int[] {second, second + 2, second + 60, whole.length - 5}) {
+            byte[] flipped = whole.clone();
+            flipped[at] ^= 1;
+            assertThat(run("import", "rows.gz", flipped)).isEqualTo(1);
+        }
+        assertThat(err.toString().lines()).hasSize(8).allMatch(line -> line.contains("it is not valid gzip"));
+        assertThat(run("import", "rows.gz", new byte[0])).isEqualTo(1);
+        assertThat(err.toString()).endsWith("rows.gz: it is empty\n");
+        assertThat(run("import", "rows.gz", whole)).isZero();
+        assertThat(out).hasToString(CLICK.repeat(2));
+    }
+
+    @Test
+    void hasOneMessageForAllThatIsNotText() throws IOException {
+        for (byte[] content : List.of(
+                "PK\3\4\24\0".getBytes(ISO_8859_1),
+                "\37\213\10\10rows".getBytes(ISO_8859_1),
+                HEADER.getBytes(UTF_16LE),
+                CLICK.getBytes(UTF_16LE))) {
+            assertThat(run("import", "rows", content)).isEqualTo(1);
+        }
+        assertThat(err.toString().lines()).hasSize(4).allMatch(line -> line.endsWith("it " + FileOptions.NOT_TEXT));
     }
 
     @Test
@@ -119,8 +388,28 @@ class FileReadingTest {
         assertThat(err.toString()).contains("rows.txt: ", problem).hasLineCount(1);
     }
 
+    private static String joined(Random random, String[] usual, String[] rare) {
+        StringBuilder text = new StringBuilder();
+        for (int pieces = 1 + random.nextInt(4); pieces > 0; pieces--) {
+            String[] from = random.nextInt(4) == 0 ? rare : usual;
+            text.append(from[random.nextInt(from.length)]);
+        }
+        return text.toString();
+    }
+
+    private List<String> printed(String field) {
+        return out.toString()
+                .lines()
+                .map(line -> JsonMapper.shared().readTree(line).path(field).stringValue(null))
+                .toList();
+    }
+
     private int run(String command, String content, Charset encoding, String... options) throws IOException {
-        Path file = Files.writeString(folder.resolve("rows.txt"), content, encoding);
+        return run(command, "rows.txt", content.getBytes(encoding), options);
+    }
+
+    private int run(String command, String name, byte[] content, String... options) throws IOException {
+        Path file = Files.write(folder.resolve(name), content);
         return Main.commandLine()
                 .setOut(new PrintWriter(out))
                 .setErr(new PrintWriter(err))

@@ -33,7 +33,8 @@ public record BaseUrl(boolean secure, String authority, String host, int port, S
         if (port < 1 || port > MAX_PORT) {
             throw new IllegalArgumentException("'" + url + "' has no valid host and port");
         }
-        return new BaseUrl(secure, authority, parts.group(1), port, url.getRawPath().replaceFirst("/+$", ""));
+        return new BaseUrl(
+                secure, authority, parts.group(1), port, url.getRawPath().replaceFirst("/+$", ""));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package clickledger.client.http;
 
-import java.util.Objects;
-import java.util.Locale;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBufUtil;
@@ -18,6 +16,8 @@ import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -136,8 +136,9 @@ final class ConnectionPool {
         private void timeOut(long timeoutMs) {
             IOException silent = new IOException(url + " did not answer within " + timeoutMs + " ms");
             if (turnToAnotherAddress()) {
-                List<Connection> asStuck =
-                        idle.stream().filter(other -> Objects.equals(other.address, address)).toList();
+                List<Connection> asStuck = idle.stream()
+                        .filter(other -> Objects.equals(other.address, address))
+                        .toList();
                 asStuck.forEach(other -> other.fail(silent));
             }
             fail(silent);
@@ -149,12 +150,11 @@ final class ConnectionPool {
 
         private void write(Channel to, Exchange next) {
             try {
-                to.writeAndFlush(connector.encode(url, next.request))
-                        .addListener(written -> {
-                            if (!written.isSuccess()) {
-                                broke(written.cause());
-                            }
-                        });
+                to.writeAndFlush(connector.encode(url, next.request)).addListener(written -> {
+                    if (!written.isSuccess()) {
+                        broke(written.cause());
+                    }
+                });
             } catch (IllegalArgumentException malformed) {
                 fail(new UnreachableException(url, malformed));
             }
@@ -167,7 +167,8 @@ final class ConnectionPool {
                 return;
             }
             long retryAfterMs = 1000L * message.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0);
-            String mediaType = Objects.toString(HttpUtil.getMimeType(message), "").strip().toLowerCase(Locale.ROOT);
+            String mediaType =
+                    Objects.toString(HttpUtil.getMimeType(message), "").strip().toLowerCase(Locale.ROOT);
             Response response = new Response(
                     message.status().code(), mediaType, retryAfterMs, ByteBufUtil.getBytes(message.content()));
             Exchange finished = release();

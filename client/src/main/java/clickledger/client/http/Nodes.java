@@ -38,11 +38,11 @@ public final class Nodes implements AutoCloseable {
                 .map(url -> {
                     Addresses addresses = new Addresses(url.host());
                     return new NodeEndpoint(
-                        each.stream()
-                                .map(loop -> new ConnectionPool(url, addresses, loop, connector, min, max))
-                                .toList(),
-                        new ConnectionPool(url, addresses, each.getFirst(), connector, 0, 1),
-                        limits.stallTimeout);
+                            each.stream()
+                                    .map(loop -> new ConnectionPool(url, addresses, loop, connector, min, max))
+                                    .toList(),
+                            new ConnectionPool(url, addresses, each.getFirst(), connector, 0, 1),
+                            limits.stallTimeout);
                 })
                 .toList();
         if (nodes.size() > 1) {

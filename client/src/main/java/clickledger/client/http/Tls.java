@@ -53,7 +53,8 @@ final class Tls {
         Collection<List<?>> names = leaf.getSubjectAlternativeNames();
         if (names == null
                 || names.stream()
-                        .noneMatch(name -> name.get(0).equals(DNS_NAME) && host.equalsIgnoreCase((String) name.get(1)))) {
+                        .noneMatch(
+                                name -> name.get(0).equals(DNS_NAME) && host.equalsIgnoreCase((String) name.get(1)))) {
             throw new SSLPeerUnverifiedException("the certificate has no name matching " + host);
         }
     }

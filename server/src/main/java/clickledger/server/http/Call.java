@@ -10,8 +10,7 @@ public final class Call {
     private static final int DEFAULT_LIMIT = 1_000;
     private static final int MAX_LIMIT = 10_000;
     /** A plus sign that the client didn't escape arrives as a space. */
-    private static final Pattern SPACE_BEFORE_OFFSET =
-            Pattern.compile("(:\\d\\d(?:\\.\\d+)?) (?=\\d\\d:\\d\\d$)");
+    private static final Pattern SPACE_BEFORE_OFFSET = Pattern.compile("(:\\d\\d(?:\\.\\d+)?) (?=\\d\\d:\\d\\d$)");
 
     private final Exchange exchange;
     private final Exchange.Asked asked;

@@ -51,7 +51,8 @@ final class QueryCheck {
         String nearest = Collections.min(
                 names,
                 Comparator.comparing((String known) -> !typed.contains(known) && !known.contains(typed))
-                        .thenComparing(known -> LevenshteinDistance.getDefaultInstance().apply(typed, known)));
+                        .thenComparing(known ->
+                                LevenshteinDistance.getDefaultInstance().apply(typed, known)));
         return Problem.invalid(refusal + "the nearest is " + nearest + " (it takes " + String.join(", ", names) + ")");
     }
 }

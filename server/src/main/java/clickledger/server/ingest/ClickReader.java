@@ -8,8 +8,8 @@ import tools.jackson.core.JsonParser;
 
 /** Reads clicks straight into packed rows, with no object for each. */
 final class ClickReader extends ItemReader<ClickPart> {
-    private static final Fields FIELDS =
-            Fields.of(List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros"), List.of("source", "currency"));
+    private static final Fields FIELDS = Fields.of(
+            List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros"), List.of("source", "currency"));
     private static final int CLICK_ID = 0;
     private static final int ADVERTISER_ID = 1;
     private static final int AD_ID = 2;

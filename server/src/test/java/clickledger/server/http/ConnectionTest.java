@@ -32,10 +32,13 @@ class ConnectionTest {
     private FakeCluster cluster;
 
     private void start(HttpLimits limits) {
-        Route stream = Route.get("/v1/stream", "Pieces").query(Parameter.required("pieces", "How many."), Parameter.optional("fail", "To break off.")).to("text/plain", call -> {
-            Reply.Chunks chunks = pieces(call.id("pieces"), call.optionalText("fail") != null);
-            return CompletableFuture.completedFuture(new Reply(200, "text/plain", Map.of(), new byte[0], chunks));
-        });
+        Route stream = Route.get("/v1/stream", "Pieces")
+                .query(Parameter.required("pieces", "How many."), Parameter.optional("fail", "To break off."))
+                .to("text/plain", call -> {
+                    Reply.Chunks chunks = pieces(call.id("pieces"), call.optionalText("fail") != null);
+                    return CompletableFuture.completedFuture(
+                            new Reply(200, "text/plain", Map.of(), new byte[0], chunks));
+                });
         Route stored = Route.get("/v1/stored", "How many attempts are stored")
                 .json(Integer.class, _ -> CompletableFuture.completedFuture(cluster.attempts.size()));
         cluster = new FakeCluster(limits, List.of(stream, stored));

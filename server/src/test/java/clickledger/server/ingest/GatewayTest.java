@@ -1,7 +1,5 @@
 package clickledger.server.ingest;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import static clickledger.server.http.FakeCluster.NOW_MS;
 import static clickledger.server.http.TestClient.click;
 import static clickledger.server.http.TestClient.gzip;
@@ -21,8 +19,10 @@ import clickledger.core.replica.Refusal;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.TestClient;
 import clickledger.server.http.TestClient.Answer;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -175,7 +175,10 @@ class GatewayTest {
     void takesGzipOfSeveralMembersOnlyIfEachIsWhole() {
         byte[] first = gzip((click("a") + "\n").getBytes(UTF_8));
         byte[] second = gzip((click("b") + "\n").getBytes(UTF_8));
-        byte[] both = ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+        byte[] both = ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
         List<byte[]> damaged = new ArrayList<>();
         for (int length = first.length + 1; length < both.length; length++) {
             damaged.add(Arrays.copyOf(both, length));

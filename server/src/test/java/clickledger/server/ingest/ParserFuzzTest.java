@@ -111,7 +111,9 @@ class ParserFuzzTest {
                 Long.parseLong(json.get("ad_id").asString()),
                 time.matches("\\d+")
                         ? Long.parseLong(time)
-                        : OffsetDateTime.parse(time.toUpperCase(Locale.ROOT).replace(' ', 'T').replaceFirst("(\\.\\d{3})\\d+", "$1"))
+                        : OffsetDateTime.parse(time.toUpperCase(Locale.ROOT)
+                                        .replace(' ', 'T')
+                                        .replaceFirst("(\\.\\d{3})\\d+", "$1"))
                                 .toInstant()
                                 .toEpochMilli(),
                 json.get("cost_micros").longValue(),

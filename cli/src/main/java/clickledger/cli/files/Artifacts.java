@@ -1,0 +1,61 @@
+package clickledger.cli.files;
+
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What databases, spreadsheets and scripts leave in place of a value. Taken for an id, such text counts different clicks
+ * as one, or one click a second time.
+ */
+final class Artifacts {
+    private static final Set<String> NULLS = Set.of("NULL", "null", "\\N", "NaN", "nan", "NaT", "<NA>", "None", "#N/A");
+
+    private record Kind(Pattern pattern, String diagnosis) {
+        Kind(String regex, String diagnosis) {
+            this(Pattern.compile(regex), diagnosis);
+        }
+    }
+
+    private static final List<Kind> KINDS = List.of(
+            new Kind(
+                    "(?i)[<(\\[]?(null|nil|none|nan|nat|n/?a|n\\.a\\.|undefined|unknown|missing|empty|blank|not set"
+                            + "|no value|true|false|-?inf(inity)?|object object)[>)\\]]?|\\\\N|-+|[.?]",
+                    "is a mark for no value"),
+            new Kind("#[A-Z/0_ ]+[!?]|#N/?[A-Z]{1,2}|#GETTING_DATA|#Error|#{2,}|Err:\\d+", "is a spreadsheet's error"),
+            new Kind(
+                    "\\$?\\{+ ?[A-Za-z_.]+ ?}+|%+[A-Za-z_]+%+|__[A-Z_]+__|\\[[A-Z_]+]",
+                    "is a placeholder that was not filled in"),
+            new Kind(
+                    "-?\\d([.,]\\d+[eE]\\+?|[eE]\\+)\\d+",
+                    "was rounded by a spreadsheet or another program; keep that column as text"),
+            new Kind(
+                    "-?\\d+[.,]0+|\\d{1,3}(,\\d{3})+",
+                    "was written as a number by some program; keep that column as text"),
+            new Kind(
+                    "[bu=]?(['\"]).*\\1|'\\d+|[\\w.]*[(\\[{]b?['\"].*|(Some|Optional|ObjectId|UUID)[(\\[].*[)\\]]",
+                    "is wrapped in a program's notation; write only the id"));
+
+    /** Most ids match this, and need no closer look. No artifact does. */
+    private static final Pattern ORDINARY = Pattern.compile("[\\w-]*\\d[\\w-]*");
+
+    private Artifacts() {}
+
+    /** Why this text is probably not the id that was meant, or null. */
+    static @Nullable String inId(String text) {
+        if (ORDINARY.matcher(text).matches()) {
+            return null;
+        }
+        return KINDS.stream()
+                .filter(kind -> kind.pattern.matcher(text).matches())
+                .map(Kind::diagnosis)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Whether a CSV value is how some program writes a null. Words such as {@code unknown} may be a real source. */
+    static boolean isNull(String text) {
+        return NULLS.contains(text);
+    }
+}

@@ -1,0 +1,15 @@
+package clickledger.cli.files;
+
+/** One value of a row, and how far its spelling can be trusted. */
+record Cell(String text, Form form) {
+    enum Form {
+        /** A CSV value or a JSON number, which may be what some program made of another value, or of none. */
+        PLAIN,
+        /** A JSON string. The file had {@code null} to say that there is no value, and didn't use it. */
+        STRING,
+        /** Marked as meant exactly so: by {@link CsvGuard}, or by being a click as the API lists it. */
+        EXACT,
+        /** A JSON object, array or boolean, which no field takes. */
+        OTHER
+    }
+}

@@ -1,0 +1,47 @@
+package clickledger.cli.files;
+
+import clickledger.server.http.Csv;
+import java.util.regex.Pattern;
+
+/**
+ * The apostrophe that marks a CSV value as meant exactly so. It stands only before text that a spreadsheet would run, or
+ * that {@code import} and {@code void} would change or refuse. Before any other text it belongs to the value, so each
+ * text has one spelling and each spelling one text.
+ */
+public final class CsvGuard {
+    static final Pattern OUTER_SPACE = Pattern.compile("^[\\s\\h]+|[\\s\\h]+\\z");
+
+    private CsvGuard() {}
+
+    /** The value of a field, as it must be written to be read back unchanged. */
+    public static String guarded(String field, String text) {
+        return needsGuard(field.equals(WantedFields.CLICK_ID), text) ? "'" + text : text;
+    }
+
+    static boolean isGuarded(boolean clickId, String written) {
+        return written.startsWith("'") && needsGuard(clickId, written.substring(1));
+    }
+
+    static boolean hasLineBreak(String text) {
+        return text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0;
+    }
+
+    /** Text that itself looks guarded needs a guard too. */
+    private static boolean needsGuard(boolean clickId, String text) {
+        int start = 0;
+        while (!isMisread(clickId, text.substring(start))) {
+            if (!text.startsWith("'", start++)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isMisread(boolean clickId, String text) {
+        return Csv.isFormula(text)
+                || OUTER_SPACE.matcher(text).find()
+                || hasLineBreak(text)
+                || WantedFields.namesClickId(text)
+                || (clickId ? Artifacts.inId(text) != null : Artifacts.isNull(text));
+    }
+}
