@@ -49,6 +49,9 @@ public interface RaftLog {
      */
     CompletableFuture<Done> scrub(IntFunction<CompletableFuture<Done>> pace);
 
+    /** Gives up this incarnation for good, because another member has shown that it forgot something, or has replaced it. */
+    void disown(String why);
+
     /** Completes once nothing touches its files any more. Writes that are not durable by then may be lost. */
     CompletableFuture<Done> close();
 }

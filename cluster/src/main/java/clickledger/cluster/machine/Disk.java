@@ -1,11 +1,17 @@
 package clickledger.cluster.machine;
 
 import clickledger.core.io.FileStore;
+import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
-/** A tree of files, named by relative paths with slashes. Every call may wait for the disk, and is safe for any thread. */
+/**
+ * A tree of files, named by relative paths with slashes. Every call may wait for the disk, and is safe for any thread.
+ *
+ * <p>An {@link UnreadableException} means that stored bytes are lost. Any other failure may pass, as a full disk does.
+ */
 public interface Disk {
     /** A replica's folder of immutable files. */
     interface Store extends FileStore, AutoCloseable {
@@ -16,17 +22,56 @@ public interface Disk {
         void close();
     }
 
+    /**
+     * A new file that is written from start to end, by one thread at a time. Until it is closed, zeros may follow what was
+     * written. A power cut keeps or loses each sector that was not synced.
+     */
+    interface Appender extends Closeable {
+        void write(byte[] bytes) throws IOException;
+
+        /** Makes all that was written durable, and the file's name too. */
+        void sync() throws IOException;
+    }
+
+    /** A file that is changed in place. A write outlives the process at once, and a power cut once it is synced. */
+    interface Overwriter extends Closeable {
+        void write(long offset, byte[] bytes) throws IOException;
+
+        void sync() throws IOException;
+    }
+
+    /** The unit that a power cut keeps or loses whole. */
+    int SECTOR_BYTES = 512;
+
     /** A small file, whole, or nothing if there is none. */
     Optional<byte[]> read(String path) throws IOException;
 
     /** Exactly {@code length} bytes. */
     byte[] read(String path, long offset, int length) throws IOException;
 
+    /** Reads what an {@link Appender} wrote, as the disk has it and not as a cache does. It stops at the file's end. */
+    byte[] readUncached(String path, long offset, int maxLength) throws IOException;
+
     /** Adds exactly these bytes to a checksum, as the disk has them and not as a cache does. The offset is a multiple of 1 MiB. */
     void checksum(String path, long offset, int length, CRC32C crc) throws IOException;
 
     /** Replaces a small file, durably and whole or not at all. It creates the folders that it needs. */
     void replace(String path, byte[] content) throws IOException;
+
+    /** Creates a file in a folder that exists. */
+    Appender append(String path) throws IOException;
+
+    /** Opens a file that exists. */
+    Overwriter overwrite(String path) throws IOException;
+
+    /** Makes durable what a killed process left of a file: its content, and its path. */
+    void sync(String path) throws IOException;
+
+    /** Gives a file or a folder an unused name, durably and in one step. It creates the folders that it needs. */
+    void rename(String from, String to) throws IOException;
+
+    /** The names in a folder, sorted, or none if there is no such folder. The root is {@code ""}. */
+    List<String> list(String folder) throws IOException;
 
     /** Whether there is such a file or folder. */
     boolean exists(String path);
@@ -41,4 +86,7 @@ public interface Disk {
     Store openStore(String folder);
 
     long freeBytes();
+
+    /** How a message names the path to an operator. */
+    String describe(String path);
 }

@@ -1,0 +1,89 @@
+package clickledger.cluster.log;
+
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.UnreadableException;
+import clickledger.raft.Base;
+import clickledger.raft.MemberId;
+import clickledger.raft.Stored;
+import clickledger.raft.Write;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The files of one log: {@code raft-meta}, which says how it began, and its {@link Segment}s. All methods wait for the disk.
+ */
+public record LogFolder(Disk disk, String path) {
+    static final int SEGMENT_BYTES = 8 << 20;
+
+    private static final String ORIGIN = "raft-meta";
+
+    /** Makes an empty log, in one durable step. */
+    public void create(MemberId self, Base base) throws IOException {
+        create(new LogRecord.Start(self, 0, Runs.NONE, Write.Ballot.NONE, base, base.index() + 1));
+    }
+
+    /**
+     * Makes a log that holds what another kind of log did, and that covers {@code mark}. It takes several steps, so the folder
+     * should be given its name afterwards. Each payload is loaded once.
+     */
+    public void adopt(MemberId self, Stored stored, Mark mark) throws IOException {
+        Runs before = Runs.NONE.extendedTo(
+                new Mark(mark.run(), mark.count() - stored.entries().size()));
+        long firstIndex = stored.base().index() + 1;
+        LogRecord.Start origin = new LogRecord.Start(self, 0, before, stored.ballot(), stored.base(), firstIndex);
+        create(origin);
+        try (LogWriter writer = new LogWriter(this, new LogState(origin), mark.run(), SEGMENT_BYTES, _ -> {})) {
+            writer.write(new Write.Entries(firstIndex, stored.entries()));
+            writer.sync();
+        }
+    }
+
+    /** Whether it holds a log, sound or not. */
+    public boolean exists() throws IOException {
+        return disk.list(path).contains(ORIGIN) || !segments(_ -> {}).isEmpty();
+    }
+
+    /**
+     * Reads and checks every record, and changes nothing. Only the marks can then tell whether the log is complete, and
+     * whether what seems to be an unfinished write had been acknowledged.
+     *
+     * @param checkpoint damage to entries that this covers does no harm
+     * @throws UnreadableException if it is damaged
+     */
+    public RecoveredLog recover(Base checkpoint) throws IOException {
+        return new RecoveredLog(this, checkpoint);
+    }
+
+    /** Nothing if the file is missing or empty. Each segment can stand in for it. */
+    Optional<LogRecord.Start> readOrigin() throws IOException {
+        byte[] file = disk.read(originPath()).orElse(new byte[0]);
+        if (file.length == 0) {
+            return Optional.empty();
+        }
+        String name = disk.describe(originPath());
+        if (RecordFormat.isSound(file, 0)
+                && RecordFormat.decode(file, 0, _ -> new LogPayload(file), name) instanceof LogRecord.Start origin) {
+            return Optional.of(origin);
+        }
+        throw new UnreadableException(name, "it fails its checksum");
+    }
+
+    String originPath() {
+        return path + "/" + ORIGIN;
+    }
+
+    /** The oldest first. */
+    List<Segment> segments(Consumer<UnreadableException> onDamage) throws IOException {
+        return disk.list(path).stream()
+                .flatMap(name -> Segment.named(disk, path, name, onDamage).stream())
+                .sorted(Comparator.comparingLong(segment -> segment.number))
+                .toList();
+    }
+
+    private void create(LogRecord.Start origin) throws IOException {
+        disk.replace(originPath(), RecordFormat.encode(origin).joined());
+    }
+}

@@ -1,0 +1,122 @@
+package clickledger.cluster.log;
+
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.UnreadableException;
+import clickledger.raft.Base;
+import clickledger.raft.Entry;
+import clickledger.raft.Write;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends one run's records to a log's files, for one thread at a time. A run begins a segment of its own with its first
+ * record, so nothing is ever written behind an unfinished write. After a failure it may only be closed.
+ */
+final class LogWriter implements Closeable {
+    private final LogFolder folder;
+    private final LogState state;
+    private final long run;
+    private final int segmentBytes;
+    private final Consumer<UnreadableException> onDamage;
+    private final List<Placed> unsyncedPayloads = new ArrayList<>();
+    private Disk.@Nullable Appender file;
+    private int fileBytes;
+    private int fileRecords;
+
+    private record Placed(LogPayload payload, LogPayload.Place place) {}
+
+    LogWriter(LogFolder folder, LogState state, long run, int segmentBytes, Consumer<UnreadableException> onDamage) {
+        this.folder = folder;
+        this.state = state;
+        this.run = run;
+        this.segmentBytes = segmentBytes;
+        this.onDamage = onDamage;
+    }
+
+    void write(Write write) throws IOException {
+        switch (write) {
+            case Write.Ballot ballot -> append(new LogRecord.Ballot(ballot));
+            case Write.Reset(Base base) -> append(new LogRecord.Reset(base));
+            case Write.Entries(long firstIndex, List<Entry> entries) -> {
+                if (firstIndex <= state.base.index() || firstIndex > state.nextIndex) {
+                    throw new IllegalArgumentException("entry " + firstIndex + " does not continue the entries "
+                            + (state.base.index() + 1) + " to " + (state.nextIndex - 1));
+                }
+                if (firstIndex < state.nextIndex) {
+                    append(new LogRecord.Truncation(firstIndex));
+                }
+                for (Entry entry : entries) {
+                    append(new LogRecord.Append(state.nextIndex, entry));
+                }
+            }
+        }
+    }
+
+    void trim(Base base) throws IOException {
+        if (base.index() >= state.nextIndex) {
+            throw new IllegalArgumentException("entry " + base.index() + " is past the end of the log");
+        }
+        if (base.index() > state.base.index()) {
+            append(new LogRecord.Trim(base));
+        }
+    }
+
+    void sync() throws IOException {
+        if (file != null && state.segments.getLast().syncedRecords < fileRecords) {
+            file.sync();
+            state.segments.getLast().syncedRecords = fileRecords;
+            unsyncedPayloads.forEach(placed -> placed.payload().storedAt(placed.place()));
+            unsyncedPayloads.clear();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        Disk.Appender closing = file;
+        file = null;
+        if (closing != null) {
+            closing.close();
+        }
+    }
+
+    private void append(LogRecord record) throws IOException {
+        RecordFormat.Encoded encoded = RecordFormat.encode(record);
+        Disk.Appender open = file == null || fileBytes + encoded.sizeBytes() > segmentBytes ? beginSegment() : file;
+        if (record instanceof LogRecord.Append(_, Entry.Command(_, LogPayload payload))) {
+            unsyncedPayloads.add(new Placed(payload, state.segments.getLast().place(fileBytes, payload.sizeBytes())));
+        }
+        write(encoded, open);
+        state.apply(record);
+    }
+
+    /** Syncs first, so that no segment is ever on disk without all of the one before. */
+    private Disk.Appender beginSegment() throws IOException {
+        sync();
+        close();
+        long number = 1;
+        if (!state.segments.isEmpty()) {
+            state.segments.getLast().finish();
+            number += state.segments.getLast().number;
+        }
+        Segment segment = new Segment(folder.disk(), folder.path(), number, true, onDamage);
+        Disk.Appender open = folder.disk().append(segment.path());
+        file = open;
+        fileBytes = 0;
+        fileRecords = 0;
+        LogRecord.Start start = state.start(run);
+        state.apply(start);
+        state.segments.add(segment);
+        write(RecordFormat.encode(start), open);
+        return open;
+    }
+
+    private void write(RecordFormat.Encoded record, Disk.Appender open) throws IOException {
+        record.writeTo(open);
+        fileBytes += record.sizeBytes();
+        fileRecords++;
+    }
+}

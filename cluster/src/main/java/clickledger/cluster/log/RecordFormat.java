@@ -1,0 +1,251 @@
+package clickledger.cluster.log;
+
+import clickledger.cluster.machine.Disk;
+import clickledger.raft.Base;
+import clickledger.raft.Entry;
+import clickledger.raft.MemberId;
+import clickledger.raft.Payload;
+import clickledger.raft.Voters;
+import clickledger.raft.Write;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.zip.CRC32C;
+
+/**
+ * A record's bytes: its kind, its body's length, the body, a CRC-32C of those three, and a last byte. Numbers are big-endian.
+ * Neither the first byte nor the last is zero, so a record that was written whole never begins or ends in a sector of zeros.
+ */
+final class RecordFormat {
+    static final int HEAD_BYTES = 1 + Integer.BYTES;
+    static final int TAIL_BYTES = Integer.BYTES + 1;
+
+    /** Where a command's payload begins in its record. */
+    static final int PAYLOAD_OFFSET = HEAD_BYTES + 2 * Long.BYTES;
+
+    /** "CLOG", with which a {@link LogRecord.Start}'s body begins. The version follows, and holds for the whole file. */
+    private static final int FORMAT_ID = 0x434C4F47;
+
+    private static final int VERSION = 1;
+    private static final byte LAST_BYTE = (byte) 0xA5;
+    private static final byte[] NO_PAYLOAD = {};
+
+    private static final byte START = 1;
+    private static final byte BALLOT = 2;
+    private static final byte COMMAND = 3;
+    private static final byte CHANGE = 4;
+    private static final byte TRUNCATION = 5;
+    private static final byte RESET = 6;
+    private static final byte TRIM = 7;
+
+    /** A record in three parts, so that a payload is never copied. */
+    record Encoded(byte[] head, byte[] payload, byte[] tail) {
+        int sizeBytes() {
+            return head.length + payload.length + tail.length;
+        }
+
+        void writeTo(Disk.Appender file) throws IOException {
+            file.write(head);
+            file.write(payload);
+            file.write(tail);
+        }
+
+        byte[] joined() {
+            return ByteBuffer.allocate(sizeBytes())
+                    .put(head)
+                    .put(payload)
+                    .put(tail)
+                    .array();
+        }
+    }
+
+    private RecordFormat() {}
+
+    static Encoded encode(LogRecord record) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        bytes.write(new byte[HEAD_BYTES]);
+        byte kind = writeBody(record, new DataOutputStream(bytes));
+        byte[] head = bytes.toByteArray();
+        byte[] payload = record instanceof LogRecord.Append(_, Entry.Command(_, LogPayload command))
+                ? command.load()
+                : NO_PAYLOAD;
+        ByteBuffer.wrap(head).put(kind).putInt(head.length - HEAD_BYTES + payload.length);
+        CRC32C crc = new CRC32C();
+        crc.update(head);
+        crc.update(payload);
+        ByteBuffer tail =
+                ByteBuffer.allocate(TAIL_BYTES).putInt((int) crc.getValue()).put(LAST_BYTE);
+        return new Encoded(head, payload, tail.array());
+    }
+
+    /** Where the record at {@code start} says that it ends, which may be past the end of the bytes. */
+    static long end(byte[] bytes, int start) {
+        long bodyBytes = bytes.length - start < HEAD_BYTES
+                ? 0
+                : Integer.toUnsignedLong(ByteBuffer.wrap(bytes).getInt(start + 1));
+        return start + HEAD_BYTES + bodyBytes + TAIL_BYTES;
+    }
+
+    static boolean isSound(byte[] bytes, int start) {
+        long end = end(bytes, start);
+        if (end > bytes.length || bytes[(int) end - 1] != LAST_BYTE) {
+            return false;
+        }
+        int tail = (int) end - TAIL_BYTES;
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, start, tail - start);
+        return (int) crc.getValue() == ByteBuffer.wrap(bytes).getInt(tail);
+    }
+
+    /**
+     * Decodes a sound record.
+     *
+     * @param payloads gives a command's payload, by its size
+     * @throws IOException if a later release wrote it
+     */
+    static LogRecord decode(byte[] bytes, int start, IntFunction<Payload> payloads, String file) throws IOException {
+        int bodyStart = start + HEAD_BYTES;
+        ByteBuffer body = ByteBuffer.wrap(bytes, bodyStart, (int) end(bytes, start) - TAIL_BYTES - bodyStart);
+        return switch (bytes[start]) {
+            case START -> readStart(body, file);
+            case BALLOT -> new LogRecord.Ballot(readBallot(body));
+            case COMMAND ->
+                new LogRecord.Append(
+                        body.getLong(), new Entry.Command(body.getLong(), payloads.apply(body.remaining())));
+            case CHANGE -> new LogRecord.Append(body.getLong(), new Entry.Change(body.getLong(), readVoters(body)));
+            case TRUNCATION -> new LogRecord.Truncation(body.getLong());
+            case RESET -> new LogRecord.Reset(readBase(body));
+            case TRIM -> new LogRecord.Trim(readBase(body));
+            default -> throw new IOException(file + " has a record of the unknown kind " + bytes[start]);
+        };
+    }
+
+    /** Gives the kind. */
+    private static byte writeBody(LogRecord record, DataOutputStream out) throws IOException {
+        switch (record) {
+            case LogRecord.Start start -> {
+                write(start, out);
+                return START;
+            }
+            case LogRecord.Ballot(Write.Ballot ballot) -> {
+                write(ballot, out);
+                return BALLOT;
+            }
+            case LogRecord.Append(long index, Entry entry) -> {
+                out.writeLong(index);
+                out.writeLong(entry.term());
+                if (entry instanceof Entry.Change change) {
+                    write(change.voters(), out);
+                    return CHANGE;
+                }
+                return COMMAND;
+            }
+            case LogRecord.Truncation(long firstIndex) -> {
+                out.writeLong(firstIndex);
+                return TRUNCATION;
+            }
+            case LogRecord.Reset(Base base) -> {
+                write(base, out);
+                return RESET;
+            }
+            case LogRecord.Trim(Base base) -> {
+                write(base, out);
+                return TRIM;
+            }
+        }
+    }
+
+    private static void write(LogRecord.Start start, DataOutputStream out) throws IOException {
+        out.writeInt(FORMAT_ID);
+        out.writeInt(VERSION);
+        write(start.self(), out);
+        out.writeLong(start.run());
+        out.writeLong(start.runs().forgottenCount());
+        out.writeInt(start.runs().ends().size());
+        for (Mark end : start.runs().ends()) {
+            out.writeLong(end.run());
+            out.writeLong(end.count());
+        }
+        write(start.ballot(), out);
+        write(start.base(), out);
+        out.writeLong(start.nextIndex());
+    }
+
+    private static LogRecord.Start readStart(ByteBuffer body, String file) throws IOException {
+        if (body.getInt() != FORMAT_ID) {
+            throw new IOException(file + " is not a log of clickledger's");
+        }
+        int version = body.getInt();
+        if (version != VERSION) {
+            throw new IOException(file + " has format " + version + ", which needs a newer clickledger");
+        }
+        MemberId self = readMember(body);
+        long run = body.getLong();
+        long forgottenCount = body.getLong();
+        List<Mark> ends = new ArrayList<>();
+        for (int left = body.getInt(); left > 0; left--) {
+            ends.add(new Mark(body.getLong(), body.getLong()));
+        }
+        return new LogRecord.Start(
+                self, run, new Runs(forgottenCount, ends), readBallot(body), readBase(body), body.getLong());
+    }
+
+    private static void write(Write.Ballot ballot, DataOutputStream out) throws IOException {
+        out.writeLong(ballot.term());
+        MemberId vote = ballot.vote();
+        write(vote == null ? List.of() : List.of(vote), out);
+    }
+
+    private static Write.Ballot readBallot(ByteBuffer body) {
+        long term = body.getLong();
+        List<MemberId> vote = readMembers(body);
+        return new Write.Ballot(term, vote.isEmpty() ? null : vote.getFirst());
+    }
+
+    private static void write(Base base, DataOutputStream out) throws IOException {
+        out.writeLong(base.index());
+        out.writeLong(base.term());
+        write(base.voters(), out);
+    }
+
+    private static Base readBase(ByteBuffer body) {
+        return new Base(body.getLong(), body.getLong(), readVoters(body));
+    }
+
+    private static void write(Voters voters, DataOutputStream out) throws IOException {
+        write(voters.current(), out);
+        write(voters.outgoing(), out);
+    }
+
+    private static Voters readVoters(ByteBuffer body) {
+        return new Voters(readMembers(body), readMembers(body));
+    }
+
+    private static void write(List<MemberId> members, DataOutputStream out) throws IOException {
+        out.writeInt(members.size());
+        for (MemberId member : members) {
+            write(member, out);
+        }
+    }
+
+    private static List<MemberId> readMembers(ByteBuffer body) {
+        List<MemberId> members = new ArrayList<>();
+        for (int left = body.getInt(); left > 0; left--) {
+            members.add(readMember(body));
+        }
+        return members;
+    }
+
+    private static void write(MemberId member, DataOutputStream out) throws IOException {
+        out.writeInt(member.node());
+        out.writeLong(member.incarnation());
+    }
+
+    private static MemberId readMember(ByteBuffer body) {
+        return new MemberId(body.getInt(), body.getLong());
+    }
+}

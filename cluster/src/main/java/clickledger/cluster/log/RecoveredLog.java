@@ -1,0 +1,183 @@
+package clickledger.cluster.log;
+
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.UnreadableException;
+import clickledger.raft.Base;
+import clickledger.raft.Entry;
+import clickledger.raft.MemberId;
+import clickledger.raft.Stored;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a sound log's files hold. It reads one segment at a time, and keeps no payload. */
+public final class RecoveredLog {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveredLog.class);
+
+    final LogFolder folder;
+    final LogState state;
+
+    /** Completes, on any thread, when a payload turns out to be damaged later. */
+    final CompletableFuture<UnreadableException> laterDamage;
+
+    /** The unbroken run of entries that ends the log. */
+    private final List<Entry> entries = new ArrayList<>();
+
+    /** The last segment, if a crash came before its first record was durable. */
+    private @Nullable Segment unbegun;
+
+    /** Why entries may be missing before {@link #entries}. */
+    private @Nullable UnreadableException gap;
+
+    /** Damage behind all that has been replayed. If a later segment follows, its first record shows what was lost. */
+    private @Nullable UnreadableException damagedEnd;
+
+    RecoveredLog(LogFolder folder, Base checkpoint) throws IOException {
+        this.folder = folder;
+        laterDamage = new CompletableFuture<>();
+        LogState replayed = folder.readOrigin().map(LogState::new).orElse(null);
+        List<Segment> segments = folder.segments(laterDamage::complete);
+        List<Segment> skipped = new ArrayList<>();
+        for (Segment segment : segments) {
+            boolean last = segment.number == segments.getLast().number;
+            try {
+                replayed = replay(segment, last, replayed, skipped);
+            } catch (UnreadableException e) {
+                gap = e;
+                damagedEnd = e;
+                skipped.add(segment);
+            }
+        }
+        if (damagedEnd != null) {
+            throw damagedEnd;
+        }
+        if (replayed == null) {
+            throw new UnreadableException(folder.disk().describe(folder.path()), "none of its files can be read");
+        }
+        state = replayed;
+        closeGap(checkpoint);
+    }
+
+    public MemberId self() {
+        return state.self;
+    }
+
+    public Runs runs() {
+        return state.runs();
+    }
+
+    /** Whether, as far as the log itself knows, its member is or was a voter. */
+    public boolean namesSelf() {
+        return state.base.voters().contains(self())
+                || entries.stream()
+                        .anyMatch(entry -> entry instanceof Entry.Change change
+                                && change.voters().contains(self()));
+    }
+
+    /** Makes it durable as it was read: a killed process may have written records that it never synced, and they will count. */
+    public void sync() throws IOException {
+        Disk disk = folder.disk();
+        if (unbegun != null) {
+            disk.delete(unbegun.path());
+        }
+        disk.sync(
+                state.segments.isEmpty()
+                        ? folder.originPath()
+                        : state.segments.getLast().path());
+    }
+
+    Stored stored() {
+        return new Stored(state.ballot, state.base, List.copyOf(entries));
+    }
+
+    /** @param skipped the unreadable segments just before this one */
+    private @Nullable LogState replay(Segment segment, boolean last, @Nullable LogState before, List<Segment> skipped)
+            throws IOException {
+        byte[] file = segment.readAll();
+        SegmentScan scan = SegmentScan.of(file);
+        boolean damaged = scan.tail() == SegmentScan.Tail.DAMAGED;
+        if (scan.starts().isEmpty()) {
+            if (damaged || !last) {
+                throw segment.damaged("its first record fails its checksum");
+            }
+            unbegun = segment;
+            return before;
+        }
+        damagedEnd = damaged ? segment.damaged("record " + (scan.starts().size() + 1) + " fails its checksum") : null;
+        String name = folder.disk().describe(segment.path());
+        LogState after = before;
+        for (int start : scan.starts()) {
+            LogRecord record =
+                    RecordFormat.decode(file, start, size -> new LogPayload(segment.place(start, size), size), name);
+            if (start == 0 && record instanceof LogRecord.Start first) {
+                after = begin(segment, first, after == null ? new LogState(first) : after, skipped);
+            } else if (start == 0 || after == null) {
+                throw segment.damaged("it has no first record");
+            } else {
+                apply(record, after);
+            }
+        }
+        segment.syncedRecords = scan.starts().size();
+        return after;
+    }
+
+    private LogState begin(Segment segment, LogRecord.Start start, LogState replayed, List<Segment> skipped)
+            throws UnreadableException {
+        if (!start.self().equals(replayed.self)) {
+            throw segment.damaged("it belongs to the log of " + start.self() + ", not of " + replayed.self);
+        }
+        if (!replayed.leadsTo(start)) {
+            entries.clear();
+            if (skipped.isEmpty()) {
+                gap = segment.damaged("records before it are missing or fail their checksums");
+            }
+        }
+        replayed.segments.addAll(skipped);
+        skipped.clear();
+        replayed.apply(start);
+        replayed.segments.add(segment);
+        dropUpTo(replayed.base, replayed);
+        return replayed;
+    }
+
+    private void apply(LogRecord record, LogState replayed) {
+        long firstIndex = replayed.nextIndex - entries.size();
+        replayed.apply(record);
+        switch (record) {
+            case LogRecord.Append(_, Entry entry) -> entries.add(entry);
+            case LogRecord.Truncation(long index) ->
+                entries.subList(Math.clamp(index - firstIndex, 0, entries.size()), entries.size())
+                        .clear();
+            case LogRecord.Reset _ -> entries.clear();
+            case LogRecord.Trim(Base base) -> dropUpTo(base, replayed);
+            case LogRecord.Start _, LogRecord.Ballot _ -> {}
+        }
+    }
+
+    private void dropUpTo(Base base, LogState replayed) {
+        long kept = replayed.nextIndex - 1 - base.index();
+        entries.subList(0, Math.clamp(entries.size() - kept, 0, entries.size())).clear();
+    }
+
+    /** Entries that are missing do no harm if the log has been trimmed past them, or can be now. */
+    private void closeGap(Base checkpoint) throws UnreadableException {
+        long firstIndex = state.nextIndex - entries.size();
+        if (firstIndex == state.base.index() + 1) {
+            return;
+        }
+        UnreadableException damage = gap != null
+                ? gap
+                : new UnreadableException(folder.disk().describe(folder.path()), "its first segments are missing");
+        long place = checkpoint.index() - firstIndex;
+        if (place < 0 || place >= entries.size() || entries.get((int) place).term() != checkpoint.term()) {
+            throw damage;
+        }
+        LOG.warn("{}, but the checkpoint covers what is lost", damage.getMessage());
+        state.base = checkpoint;
+        dropUpTo(checkpoint, state);
+    }
+}

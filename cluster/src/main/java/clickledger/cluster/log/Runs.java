@@ -1,0 +1,58 @@
+package clickledger.cluster.log;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Which start of a log wrote which of its records. Two copies of a log that went on separately differ here, even if they hold
+ * equally many.
+ *
+ * @param forgottenCount how many records were written by runs that are no longer listed. Their marks are taken on trust,
+ *     because a node that was away for very many restarts must not condemn an intact disk.
+ * @param ends the last mark of each run that wrote something, the oldest first
+ */
+public record Runs(long forgottenCount, List<Mark> ends) {
+    public static final Runs NONE = new Runs(0, List.of());
+
+    static final int MAX_LISTED = 1000;
+
+    public Runs {
+        ends = List.copyOf(ends);
+    }
+
+    public Mark mark() {
+        return ends.isEmpty() ? Mark.NONE : ends.getLast();
+    }
+
+    public boolean covers(Mark mark) {
+        int place = placeOf(mark.run());
+        return mark.count() <= (place < 0 ? forgottenCount : ends.get(place).count());
+    }
+
+    /** As much as a node that holds this mark needs, to see that it is covered. */
+    public Runs since(Mark mark) {
+        int place = placeOf(mark.run());
+        return place < 0 ? this : new Runs(0, ends.subList(place, ends.size()));
+    }
+
+    Runs extendedTo(Mark mark) {
+        if (mark.count() == mark().count()) {
+            return this;
+        }
+        List<Mark> extended = new ArrayList<>(ends);
+        if (!ends.isEmpty() && mark().run() == mark.run()) {
+            extended.removeLast();
+        }
+        extended.add(mark);
+        long forgotten = extended.size() > MAX_LISTED ? extended.removeFirst().count() : forgottenCount;
+        return new Runs(forgotten, extended);
+    }
+
+    private int placeOf(long run) {
+        int place = ends.size() - 1;
+        while (place >= 0 && ends.get(place).run() != run) {
+            place--;
+        }
+        return place;
+    }
+}

@@ -1,0 +1,344 @@
+package clickledger.cluster.machine;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import clickledger.storage.disk.DirectFile;
+import clickledger.storage.disk.DiskFileStore;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** A folder of this machine's file system. */
+public final class LocalDisk implements Disk {
+    /** How the system words EIO, and the errors of ext4 and XFS for a structure or a checksum that is wrong. */
+    private static final Pattern DAMAGE =
+            Pattern.compile("Input/output error|I/O error|Structure needs cleaning|Bad message");
+
+    /** Large reads go in pieces, because the JDK keeps a native buffer of the largest read for each thread. */
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private final Path root;
+
+    /** As many as were ever in use at once, which is about one for each log. Fresh pages cost more than a sync. */
+    private final Queue<ByteBuffer> idleBuffers = new ConcurrentLinkedQueue<>();
+
+    private volatile int blockBytes;
+
+    private interface Read<T> {
+        T from(Path path) throws IOException;
+    }
+
+    public LocalDisk(Path root) {
+        this.root = root.toAbsolutePath();
+    }
+
+    public Path resolve(String path) {
+        return root.resolve(path);
+    }
+
+    @Override
+    public Optional<byte[]> read(String path) throws IOException {
+        try {
+            return Optional.of(reading(path, Files::readAllBytes));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public byte[] read(String path, long offset, int length) throws IOException {
+        return reading(path, file -> {
+            byte[] bytes = new byte[length];
+            try (FileChannel channel = FileChannel.open(file)) {
+                for (int done = 0; done < length; ) {
+                    ByteBuffer piece = ByteBuffer.wrap(bytes, done, Math.min(length - done, PIECE_BYTES));
+                    done += someOf(file, channel.read(piece, offset + done));
+                }
+            }
+            return bytes;
+        });
+    }
+
+    @Override
+    public byte[] readUncached(String path, long offset, int maxLength) throws IOException {
+        return reading(path, file -> {
+            try (FileChannel channel = DirectFile.openToRead(file)) {
+                return DirectFile.read(
+                        channel, blockBytes(), offset, Math.clamp(channel.size() - offset, 0, maxLength));
+            }
+        });
+    }
+
+    @Override
+    public void checksum(String path, long offset, int length, CRC32C crc) throws IOException {
+        reading(path, file -> {
+            ByteBuffer piece = takeBuffer();
+            // A link leads to a cold folder, which may be on a file system that has no direct I/O.
+            try (FileChannel channel =
+                    Files.isSymbolicLink(file) ? FileChannel.open(file) : DirectFile.openToRead(file)) {
+                for (int done = 0; done < length; done += piece.limit()) {
+                    int read = someOf(file, channel.read(piece.clear(), offset + done));
+                    crc.update(piece.flip().limit(Math.min(read, length - done)));
+                    if (done + read < length && offset + done + read == channel.size()) {
+                        throw tooShort(file);
+                    }
+                }
+            } finally {
+                idleBuffers.add(piece);
+            }
+            return crc;
+        });
+    }
+
+    @Override
+    public void replace(String path, byte[] content) throws IOException {
+        Path file = resolve(path);
+        Durable.createDirectories(folderOf(file));
+        Durable.replace(file, content);
+    }
+
+    @Override
+    public Appender append(String path) throws IOException {
+        return new DirectAppender(resolve(path));
+    }
+
+    @Override
+    public Overwriter overwrite(String path) throws IOException {
+        // Not a channel, which the interrupt of one thread would close for all.
+        RandomAccessFile file = new RandomAccessFile(resolve(path).toFile(), "rw");
+        return new Overwriter() {
+            @Override
+            public synchronized void write(long offset, byte[] bytes) throws IOException {
+                file.seek(offset);
+                file.write(bytes);
+            }
+
+            @Override
+            public void sync() throws IOException {
+                file.getFD().sync();
+            }
+
+            @Override
+            public void close() throws IOException {
+                file.close();
+            }
+        };
+    }
+
+    @Override
+    public void sync(String path) throws IOException {
+        Path file = resolve(path);
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+            channel.force(false);
+        }
+        for (Path folder = file.getParent(); folder != null && folder.startsWith(root); folder = folder.getParent()) {
+            Durable.syncDirectory(folder);
+        }
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        Path source = resolve(from);
+        Path target = resolve(to);
+        Durable.createDirectories(folderOf(target));
+        Files.move(source, target, ATOMIC_MOVE);
+        Durable.syncDirectory(folderOf(target));
+        if (!folderOf(source).equals(folderOf(target))) {
+            Durable.syncDirectory(folderOf(source));
+        }
+    }
+
+    @Override
+    public List<String> list(String folder) throws IOException {
+        try {
+            return reading(folder, path -> {
+                try (Stream<Path> files = Files.list(path)) {
+                    return files.map(file -> file.getFileName().toString())
+                            .sorted()
+                            .toList();
+                } catch (UncheckedIOException e) {
+                    throw e.getCause();
+                }
+            });
+        } catch (NoSuchFileException _) {
+            return List.of();
+        }
+    }
+
+    @Override
+    public boolean exists(String path) {
+        return Files.exists(resolve(path));
+    }
+
+    @Override
+    public long sizeBytes(String path) {
+        Path file = resolve(path);
+        return Files.isRegularFile(file) ? file.toFile().length() : -1;
+    }
+
+    @Override
+    public void delete(String path) throws IOException {
+        Path doomed = resolve(path);
+        if (Files.isDirectory(doomed, NOFOLLOW_LINKS)) {
+            try (Stream<Path> tree = Files.walk(doomed)) {
+                for (Path inner : tree.skip(1).toList().reversed()) {
+                    Files.deleteIfExists(inner);
+                }
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
+        }
+        if (Files.deleteIfExists(doomed)) {
+            Durable.syncDirectory(folderOf(doomed));
+        }
+    }
+
+    @Override
+    public Store openStore(String folder) {
+        return new FolderStore(new DiskFileStore(resolve(folder)));
+    }
+
+    @Override
+    public long freeBytes() {
+        return root.toFile().getUsableSpace();
+    }
+
+    @Override
+    public String describe(String path) {
+        return resolve(path).toString();
+    }
+
+    /** Tells damage from a passing error, for which Java has only the system's words. */
+    private <T> T reading(String path, Read<T> read) throws IOException {
+        try {
+            return read.from(resolve(path));
+        } catch (IOException e) {
+            String message = String.valueOf(e.getMessage());
+            throw DAMAGE.matcher(message).find() ? new UnreadableException(describe(path), message) : e;
+        }
+    }
+
+    private static int someOf(Path file, int readBytes) throws UnreadableException {
+        if (readBytes < 0) {
+            throw tooShort(file);
+        }
+        return readBytes;
+    }
+
+    private static UnreadableException tooShort(Path file) {
+        return new UnreadableException(file.toString(), "it is too short");
+    }
+
+    private int blockBytes() throws IOException {
+        if (blockBytes == 0) {
+            blockBytes = DirectFile.blockBytes(root);
+        }
+        return blockBytes;
+    }
+
+    private ByteBuffer takeBuffer() {
+        ByteBuffer idle = idleBuffers.poll();
+        return idle != null ? idle : DirectFile.newBuffer(Arena.ofAuto());
+    }
+
+    private static Path folderOf(Path path) {
+        return path.resolveSibling("");
+    }
+
+    private final class DirectAppender implements Appender {
+        private final Path path;
+        private final ByteBuffer buffer = takeBuffer();
+        private final DirectFile file;
+        private boolean named;
+        private boolean closed;
+
+        DirectAppender(Path path) throws IOException {
+            this.path = path;
+            try {
+                file = new DirectFile(path, buffer);
+            } catch (IOException e) {
+                idleBuffers.add(buffer);
+                throw e;
+            }
+        }
+
+        @Override
+        public void write(byte[] bytes) throws IOException {
+            file.write(bytes);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            file.sync();
+            if (!named) {
+                Durable.syncDirectory(folderOf(path));
+                named = true;
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (!closed) {
+                closed = true;
+                try {
+                    file.close();
+                } finally {
+                    idleBuffers.add(buffer);
+                }
+            }
+        }
+    }
+
+    private record FolderStore(DiskFileStore files) implements Store {
+        @Override
+        public Sink create(String name) {
+            return files.create(name);
+        }
+
+        @Override
+        public Sink createUncached(String name) {
+            return files.createUncached(name);
+        }
+
+        @Override
+        public void read(String name, long position, byte[] into, int offset, int length) {
+            files.read(name, position, into, offset, length);
+        }
+
+        @Override
+        public List<String> list() {
+            return files.list();
+        }
+
+        @Override
+        public void delete(String name) {
+            files.delete(name);
+        }
+
+        @Override
+        public void forget(String name) {
+            files.forget(name);
+        }
+
+        @Override
+        public void close() {
+            files.close();
+        }
+    }
+}
