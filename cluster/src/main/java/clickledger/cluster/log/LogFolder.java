@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * The files of one log: {@code raft-meta}, which says how it began, and its {@link Segment}s. All methods wait for the disk.
  */
 public record LogFolder(Disk disk, String path) {
-    static final int SEGMENT_BYTES = 8 << 20;
+    public static final int SEGMENT_BYTES = 8 << 20;
 
     private static final String ORIGIN = "raft-meta";
 

@@ -56,7 +56,7 @@ final class LogState {
                 return;
             }
             case LogRecord.Ballot(Write.Ballot cast) -> ballot = cast;
-            case LogRecord.Append(long index, _) -> nextIndex = index + 1;
+            case LogRecord.Append append -> nextIndex = append.index() + 1;
             case LogRecord.Truncation(long firstIndex) -> {
                 nextIndex = firstIndex;
                 endClosedSegmentsAt(firstIndex - 1);

@@ -86,7 +86,7 @@ final class LogWriter implements Closeable {
     private void append(LogRecord record) throws IOException {
         RecordFormat.Encoded encoded = RecordFormat.encode(record);
         Disk.Appender open = file == null || fileBytes + encoded.sizeBytes() > segmentBytes ? beginSegment() : file;
-        if (record instanceof LogRecord.Append(_, Entry.Command(_, LogPayload payload))) {
+        if (record instanceof LogRecord.Append(long _, Entry.Command(long _, LogPayload payload))) {
             unsyncedPayloads.add(new Placed(payload, state.segments.getLast().place(fileBytes, payload.sizeBytes())));
         }
         write(encoded, open);

@@ -86,11 +86,6 @@ public final class PhysicalLog implements RaftLog {
      * @param recovered synced, marked and believed
      * @param run random
      */
-    public PhysicalLog(RecoveredLog recovered, long run, NodeLoop loop, Witnesses witnesses) {
-        this(recovered, run, loop, witnesses, LogFolder.SEGMENT_BYTES);
-    }
-
-    /** Small segments let a test or a simulation roll and trim often. */
     public PhysicalLog(RecoveredLog recovered, long run, NodeLoop loop, Witnesses witnesses, int segmentBytes) {
         this.loop = loop;
         this.witnesses = witnesses;

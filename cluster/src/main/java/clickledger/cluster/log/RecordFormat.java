@@ -70,7 +70,7 @@ final class RecordFormat {
         bytes.write(new byte[HEAD_BYTES]);
         byte kind = writeBody(record, new DataOutputStream(bytes));
         byte[] head = bytes.toByteArray();
-        byte[] payload = record instanceof LogRecord.Append(_, Entry.Command(_, LogPayload command))
+        byte[] payload = record instanceof LogRecord.Append(long _, Entry.Command(long _, LogPayload command))
                 ? command.load()
                 : NO_PAYLOAD;
         ByteBuffer.wrap(head).put(kind).putInt(head.length - HEAD_BYTES + payload.length);

@@ -148,7 +148,7 @@ public final class RecoveredLog {
         long firstIndex = replayed.nextIndex - entries.size();
         replayed.apply(record);
         switch (record) {
-            case LogRecord.Append(_, Entry entry) -> entries.add(entry);
+            case LogRecord.Append(long _, Entry entry) -> entries.add(entry);
             case LogRecord.Truncation(long index) ->
                 entries.subList(Math.clamp(index - firstIndex, 0, entries.size()), entries.size())
                         .clear();

@@ -33,10 +33,15 @@ public final class Durable {
 
     /** Replaces a small file with a record, stored as a CRC-32C, a format version and CBOR. */
     public static void write(Path file, int version, Object value) throws IOException {
+        replace(file, encode(version, value));
+    }
+
+    /** What {@link #write} stores. */
+    public static byte[] encode(int version, Object value) {
         byte[] body = Wire.encode(value);
         ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + body.length);
         content.putInt(0).putInt(version).put(body).putInt(0, checksum(content.array()));
-        replace(file, content.array());
+        return content.array();
     }
 
     /**
@@ -52,15 +57,20 @@ public final class Durable {
         } catch (NoSuchFileException _) {
             return Optional.empty();
         }
+        return Optional.of(decode(file.toString(), content, version, type));
+    }
+
+    /** The record in the content of a file, as for {@link #read}. */
+    public static <T> T decode(String file, byte[] content, int version, Class<T> type) throws IOException {
         ByteBuffer header = ByteBuffer.wrap(content);
         if (content.length < HEADER_BYTES || header.getInt() != checksum(content)) {
-            throw new DamagedFileException(file.toString(), "it fails its checksum");
+            throw new DamagedFileException(file, "it fails its checksum");
         }
         int stored = header.getInt();
         if (stored > version) {
             throw new IOException(file + " has format " + stored + ", which needs a newer clickledger");
         }
-        return Optional.of(Wire.decode(Arrays.copyOfRange(content, HEADER_BYTES, content.length), type));
+        return Wire.decode(Arrays.copyOfRange(content, HEADER_BYTES, content.length), type);
     }
 
     /** Replaces a small file with one that only its owner can read, since some hold secrets. */

@@ -1,0 +1,262 @@
+package clickledger.cluster.disks;
+
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Placement;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.log.LogFolder;
+import clickledger.cluster.log.RaftLog;
+import clickledger.cluster.machine.Machine;
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.net.Directory;
+import clickledger.cluster.net.Transport;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
+import clickledger.raft.MemberId;
+import clickledger.raft.Voters;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives out this node's logs, and decides which of them may be believed. Raft is safe only if a voter never forgets, so each
+ * log's progress is also marked in two other places: beside the configuration, and at the other nodes. Its methods are for the
+ * node's loop, unless they are static.
+ */
+public final class DiskIdentity {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskIdentity.class);
+    private static final long UPKEEP_MS = 1000;
+    private static final int MIN_SEGMENT_BYTES = 4 << 10;
+
+    private final NodeConfig config;
+    private final Machine machine;
+    private final NodeLoop loop;
+    private final DiskLabel label;
+    private final MarkFile marks;
+    private final MarkFile peerMarks;
+    private final Founding founding;
+    private final Vouching vouching;
+    private final int segmentBytes;
+    private final Map<ShardId, ReplicaLogs> replicas = new LinkedHashMap<>();
+    private final CompletableFuture<List<ShardId>> shards = new CompletableFuture<>();
+    private CompletableFuture<?> settling = CompletableFuture.completedFuture(Done.DONE);
+    private CompletableFuture<?> saving = CompletableFuture.completedFuture(Done.DONE);
+    private boolean syncDue;
+    private @Nullable CompletableFuture<Done> closed;
+
+    private DiskIdentity(NodeConfig config, Machine machine, Transport transport, Directory directory)
+            throws IOException {
+        this.config = config;
+        this.machine = machine;
+        // Only whole segments are trimmed.
+        segmentBytes =
+                Math.clamp(config.settings().get(Setting.LOG_KEEP) / 4, MIN_SEGMENT_BYTES, LogFolder.SEGMENT_BYTES);
+        loop = machine.loop();
+        label = readOrCreateLabel(config, machine);
+        marks = new MarkFile(machine.config(), MarkFile.OWN);
+        peerMarks = new MarkFile(machine.config(), MarkFile.PEERS);
+        founding = new Founding(
+                machine,
+                transport,
+                directory,
+                config.definition().founders().stream().map(Member::id).toList(),
+                new MemberId(label.node(), label.diskId()),
+                label.blank() && marks.isEmpty());
+        vouching = new Vouching(loop, transport, directory, peerMarks, this::saveMarks);
+    }
+
+    /**
+     * It waits for the disks.
+     *
+     * @throws clickledger.cluster.config.ConfigException if the data folder is another node's
+     */
+    public static DiskIdentity open(NodeConfig config, Machine machine, Transport transport, Directory directory)
+            throws IOException {
+        DiskIdentity identity = new DiskIdentity(config, machine, transport, directory);
+        identity.founding.serve();
+        identity.vouching.serve();
+        machine.loop().execute(identity::start);
+        return identity;
+    }
+
+    /** Whether a node has ever started on this folder. */
+    public static boolean isLabelled(Path dataDir) {
+        return Files.exists(dataDir.resolve(DiskLabel.FILE));
+    }
+
+    /**
+     * Completes once it is settled whether this disk founds, and what it founds is durable. Gives the shards that have a log
+     * here, or that this node had a log for and has not deleted.
+     */
+    public CompletableFuture<List<ShardId>> shards() {
+        return shards;
+    }
+
+    /**
+     * Gives the stored log if it is sound and believed. Otherwise that is set aside, and a new incarnation starts empty. It
+     * waits for {@link #shards}, and closes the shard's last log. If it fails, the trouble may pass.
+     *
+     * @param checkpoint the replica's durable one, or {@link Base#EMPTY}. Damage to entries that it covers does no harm.
+     */
+    public CompletableFuture<RaftLog> openLog(ShardId shard, Base checkpoint) {
+        return withLogsOf(shard, logs -> logs.open(checkpoint));
+    }
+
+    /** Deletes the logs that were set aside, once the replica serves as a voter. */
+    public CompletableFuture<Done> dropRetiredLog(ShardId shard) {
+        return withLogsOf(shard, ReplicaLogs::dropRetired);
+    }
+
+    /** Deletes all logs of a replica that was removed. */
+    public CompletableFuture<Done> deleteLog(ShardId shard) {
+        return withLogsOf(shard, ReplicaLogs::delete);
+    }
+
+    /** Closes the logs too. Completes once nothing touches the disks any more. */
+    public CompletableFuture<Done> close() {
+        if (closed == null) {
+            List<CompletableFuture<?>> pending = new ArrayList<>(List.of(settling, saving, founding.close()));
+            replicas.values().forEach(logs -> pending.add(logs.close()));
+            closed = CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new))
+                    .thenCompose(_ -> ReplicaLogs.blocking(loop, () -> {
+                        try (marks) {
+                            peerMarks.close();
+                        }
+                    }))
+                    .exceptionally(failure -> warn("save the marks", failure));
+        }
+        return closed;
+    }
+
+    /** Never zero. */
+    static long randomId(Machine machine) {
+        return machine.random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    private void start() {
+        founding.start();
+        if (label.blank()) {
+            var _ = founding.outcome().thenAccept(this::settle);
+        } else {
+            settle(Optional.empty());
+        }
+        loop.schedule(UPKEEP_MS, this::keepUp);
+    }
+
+    private void settle(Optional<FirstDisks> founders) {
+        if (closed != null) {
+            return;
+        }
+        settling = loop.blocking(() -> prepareDisk(founders))
+                .thenAccept(shards::complete)
+                .exceptionally(failure -> {
+                    warn("prepare the data folder", failure);
+                    loop.schedule(UPKEEP_MS, () -> settle(founders));
+                    return null;
+                });
+    }
+
+    private List<ShardId> prepareDisk(Optional<FirstDisks> founders) throws IOException {
+        if (founders.isPresent()) {
+            found(founders.get());
+        }
+        if (label.blank()) {
+            label.settled().write(machine.data());
+        }
+        List<ShardId> expected = new ArrayList<>();
+        for (ShardId shard : config.spec().allShards()) {
+            if (stored(shard).isExpected()) {
+                expected.add(shard);
+            }
+        }
+        return expected;
+    }
+
+    private void found(FirstDisks founders) throws IOException {
+        MemberId self = new MemberId(label.node(), label.diskId());
+        Placement placement = config.definition().placement();
+        for (ShardId shard : config.spec().allShards()) {
+            List<MemberId> voters = placement.nodes(shard).stream()
+                    .map(node -> founders.of(node).orElseThrow())
+                    .toList();
+            if (voters.contains(self)) {
+                // A restored cluster's logs begin behind its first checkpoints.
+                Base base = config.definition().origin() == null
+                        ? Base.founding(voters)
+                        : new Base(1, 1, Voters.of(voters));
+                stored(shard).found(self, base);
+            }
+        }
+    }
+
+    private <T> CompletableFuture<T> withLogsOf(ShardId shard, Function<ReplicaLogs, CompletableFuture<T>> step) {
+        return shards.thenCompose(_ -> {
+            if (closed != null) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + label.node() + " is stopping");
+            }
+            return step.apply(replicas.computeIfAbsent(
+                    shard, _ -> new ReplicaLogs(stored(shard), machine, vouching, segmentBytes)));
+        });
+    }
+
+    private ShardLogs stored(ShardId shard) {
+        return new ShardLogs(machine.data(), marks, label.node(), shard);
+    }
+
+    private void keepUp() {
+        if (closed == null) {
+            vouching.attest();
+            syncDue = true;
+            saveMarks();
+            loop.schedule(UPKEEP_MS, this::keepUp);
+        }
+    }
+
+    /** What is heard is written at once, so that it outlives the process, and all is synced once a second. */
+    private void saveMarks() {
+        if (closed == null && saving.isDone()) {
+            boolean sync = syncDue;
+            syncDue = false;
+            saving = ReplicaLogs.blocking(loop, () -> {
+                        peerMarks.flush();
+                        if (sync) {
+                            marks.sync();
+                            peerMarks.sync();
+                        }
+                    })
+                    .exceptionally(failure -> warn("save the marks", failure));
+        }
+    }
+
+    private static Done warn(String action, Throwable failure) {
+        LOG.warn("cannot {}: {}", action, Refusal.unwrap(failure).toString());
+        return Done.DONE;
+    }
+
+    /** A disk that has lost only its label must not found a shard for the second time. */
+    private static DiskLabel readOrCreateLabel(NodeConfig config, Machine machine) throws IOException {
+        Optional<DiskLabel> found = DiskLabel.read(machine.data());
+        if (found.isPresent()) {
+            found.get().check(config, machine.data());
+            return found.get();
+        }
+        boolean used = machine.data().exists(DiskLabel.FILE)
+                || config.spec().allShards().stream()
+                        .anyMatch(shard -> machine.data().exists(shard + "/log"));
+        DiskLabel fresh = new DiskLabel(config.spec().clusterId(), config.nodeId(), randomId(machine), !used);
+        fresh.write(machine.data());
+        return fresh;
+    }
+}

@@ -1,0 +1,45 @@
+package clickledger.cluster.disks;
+
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.SmallFile;
+import clickledger.raft.MemberId;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The first disk that a node has heard of from each founder. It is kept beside the configuration.
+ *
+ * @param disks by node. A founder's incarnation is its first disk's id.
+ * @param agreed whether all founders are known to have recorded this list. No other disk ever founds then.
+ */
+public record FirstDisks(List<MemberId> disks, boolean agreed) {
+    private static final String FILE = "first.disks";
+    private static final int VERSION = 1;
+
+    static Optional<FirstDisks> read(Disk config) throws IOException {
+        return SmallFile.readUnlessDamaged(config, FILE, VERSION, FirstDisks.class);
+    }
+
+    public void write(Disk config) throws IOException {
+        SmallFile.write(config, FILE, VERSION, this);
+    }
+
+    Optional<MemberId> of(int node) {
+        return disks.stream().filter(disk -> disk.node() == node).findFirst();
+    }
+
+    /** Unchanged if it knows a disk of that node already. */
+    FirstDisks with(MemberId disk) {
+        if (agreed || of(disk.node()).isPresent()) {
+            return this;
+        }
+        return new FirstDisks(
+                Stream.concat(disks.stream(), Stream.of(disk))
+                        .sorted(Comparator.comparingInt(MemberId::node))
+                        .toList(),
+                false);
+    }
+}

@@ -1,0 +1,184 @@
+package clickledger.cluster.disks;
+
+import clickledger.cluster.config.Member;
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.Machine;
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.net.Directory;
+import clickledger.cluster.net.Transport;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Request;
+import clickledger.raft.MemberId;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out which disks found the cluster. An empty disk could be a new cluster's or a replacement, so each node records the
+ * first disk that it hears of from every founder, for good. Those disks found only if all founders have recorded the same. All
+ * but the constructor runs on the loop.
+ */
+final class Founding {
+    private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
+    private static final long TIMEOUT_MS = 1000;
+
+    /** While a blank disk waits for the outcome. */
+    private static final long URGENT_MS = 100;
+
+    /** While the node only wants to pass the outcome on. */
+    private static final long IDLE_MS = 5000;
+
+    private final NodeLoop loop;
+    private final Transport transport;
+    private final Directory directory;
+    private final Disk config;
+    private final List<Integer> founders;
+    private final MemberId disk;
+    private final Map<Integer, FirstDisks> answers = new HashMap<>();
+    private final CompletableFuture<Optional<FirstDisks>> outcome = new CompletableFuture<>();
+    private FirstDisks known;
+    private FirstDisks stored;
+    private CompletableFuture<?> saving = CompletableFuture.completedFuture(Done.DONE);
+    private boolean closed;
+
+    /** It is answered once the answer is durable. */
+    record Introduce(List<MemberId> ownFirstDisk) implements Request<FirstDisks> {}
+
+    /** @param mayBeFirst whether nothing on this machine shows that the node had another disk before */
+    Founding(
+            Machine machine,
+            Transport transport,
+            Directory directory,
+            List<Integer> founders,
+            MemberId disk,
+            boolean mayBeFirst)
+            throws IOException {
+        this.transport = transport;
+        this.directory = directory;
+        this.founders = founders;
+        this.disk = disk;
+        loop = machine.loop();
+        config = machine.config();
+        Optional<FirstDisks> found = FirstDisks.read(config);
+        known = found.orElse(
+                new FirstDisks(mayBeFirst && founders.contains(disk.node()) ? List.of(disk) : List.of(), false));
+        if (found.isEmpty()) {
+            known.write(config);
+        }
+        stored = known;
+    }
+
+    /** Completes with the founders' disks if this disk is one of them, and with nothing once it is clear that it isn't. */
+    CompletableFuture<Optional<FirstDisks>> outcome() {
+        return outcome;
+    }
+
+    void serve() {
+        transport.serve(
+                Introduce.class,
+                (_, introduce) -> CompletableFuture.completedFuture(introduce).thenComposeAsync(this::answer, loop));
+    }
+
+    void start() {
+        if (closed) {
+            return;
+        }
+        review();
+        if (!stored.agreed()) {
+            Introduce introduce = new Introduce(known.of(disk.node()).stream().toList());
+            for (Member member : directory.members()) {
+                if (member.id() != disk.node()) {
+                    var _ = loop.adopt(transport.call(member.id(), introduce, TIMEOUT_MS))
+                            .thenAccept(answer -> heard(member.id(), answer));
+                }
+            }
+            loop.schedule(outcome.isDone() ? IDLE_MS : URGENT_MS, this::start);
+        }
+    }
+
+    /** Completes once it writes nothing any more. */
+    CompletableFuture<?> close() {
+        closed = true;
+        return saving;
+    }
+
+    private CompletableFuture<FirstDisks> answer(Introduce introduce) {
+        introduce.ownFirstDisk().forEach(this::record);
+        return save();
+    }
+
+    private void heard(int node, FirstDisks answer) {
+        if (answer.agreed() && !known.agreed()) {
+            known = answer;
+        }
+        answer.of(node).ifPresent(this::record);
+        if (!answer.equals(answers.put(node, answer)) && !known.agreed() && contradicts(answer)) {
+            LOG.warn(
+                    "node {} knows the first disks {}, and this node {}. If the cluster has never served, create it anew",
+                    node,
+                    answer.disks(),
+                    known.disks());
+        }
+        review();
+    }
+
+    private boolean contradicts(FirstDisks answer) {
+        return answer.disks().stream()
+                .anyMatch(first -> !known.of(first.node()).orElse(first).equals(first));
+    }
+
+    private void record(MemberId firstDisk) {
+        if (founders.contains(firstDisk.node())) {
+            known = known.with(firstDisk);
+        }
+    }
+
+    private void review() {
+        if (known.disks().size() == founders.size()
+                && founders.stream()
+                        .allMatch(node ->
+                                node == disk.node() ? isKnownAsFirst(known) : known.equals(answers.get(node)))) {
+            known = new FirstDisks(known.disks(), true);
+        }
+        // A node that says nothing of this one is no founder, and has merely not recorded it.
+        if (!isKnownAsFirst(known)
+                || (!known.agreed()
+                        && answers.values().stream()
+                                .anyMatch(answer -> answer.of(disk.node()).isPresent() && !isKnownAsFirst(answer)))) {
+            outcome.complete(Optional.empty());
+        }
+        var _ = save().whenComplete((durable, failure) -> {
+            if (failure != null) {
+                LOG.warn("cannot record the first disks: {}", failure.toString());
+            } else if (durable.agreed()) {
+                outcome.complete(Optional.of(durable).filter(this::isKnownAsFirst));
+            }
+        });
+    }
+
+    private boolean isKnownAsFirst(FirstDisks list) {
+        return list.disks().contains(disk);
+    }
+
+    /** Gives what is durable, which includes all that was known at the call. */
+    private CompletableFuture<FirstDisks> save() {
+        CompletableFuture<FirstDisks> saved = saving.thenCompose(_ -> {
+            FirstDisks next = known;
+            if (closed || next.equals(stored)) {
+                return CompletableFuture.completedFuture(stored);
+            }
+            return loop.blocking(() -> {
+                        next.write(config);
+                        return next;
+                    })
+                    .thenApply(written -> stored = written);
+        });
+        saving = saved.handle((_, _) -> Done.DONE);
+        return saved;
+    }
+}

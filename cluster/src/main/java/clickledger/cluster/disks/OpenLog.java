@@ -1,0 +1,86 @@
+package clickledger.cluster.disks;
+
+import clickledger.cluster.log.Mark;
+import clickledger.cluster.log.PhysicalLog;
+import clickledger.cluster.log.RecoveredLog;
+import clickledger.cluster.machine.Machine;
+import clickledger.raft.MemberId;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A running log, and what the other nodes have said of it. All but {@link #mark} runs on the loop. */
+final class OpenLog implements PhysicalLog.Witnesses {
+    final PhysicalLog log;
+
+    private final ShardLogs stored;
+    private final Vouching vouching;
+    private final MemberId self;
+
+    /** The mark that each node returned last. */
+    private final Map<Integer, Mark> heard = new HashMap<>();
+
+    private boolean closed;
+
+    OpenLog(ShardLogs stored, RecoveredLog recovered, Vouching vouching, Machine machine, int segmentBytes) {
+        this.stored = stored;
+        this.vouching = vouching;
+        self = recovered.self();
+        log = new PhysicalLog(recovered, DiskIdentity.randomId(machine), machine.loop(), this, segmentBytes);
+    }
+
+    @Override
+    public void mark(Mark mark) throws IOException {
+        stored.mark(self, mark);
+    }
+
+    /** A log that some node has contradicted has failed, and no longer asks. */
+    @Override
+    public boolean isVouchedForBy(int node) {
+        if (node == self.node() || hasHeardFrom(node)) {
+            return true;
+        }
+        vouching.askSoon(node);
+        return false;
+    }
+
+    @Override
+    public void disown() {
+        stored.disown(self);
+    }
+
+    @Override
+    public void closed() {
+        closed = true;
+        vouching.remove(this);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean isVoter() {
+        return log.voters().contains(self);
+    }
+
+    boolean hasHeardFrom(int node) {
+        return heard.containsKey(node);
+    }
+
+    boolean hasFellow(int node) {
+        return log.voters().all().stream().anyMatch(voter -> voter.node() == node);
+    }
+
+    Vouching.Progress progressFor(int node) {
+        return new Vouching.Progress(
+                stored.shard(), self.incarnation(), log.runs().since(heard.getOrDefault(node, Mark.NONE)));
+    }
+
+    void heard(int node, Mark held) {
+        heard.put(node, held);
+        if (!log.runs().covers(held)) {
+            stored.noteObjection(self, node, held);
+            log.fail(new IOException("node " + node + " has seen the log of " + self + " go further than this disk"));
+        }
+    }
+}

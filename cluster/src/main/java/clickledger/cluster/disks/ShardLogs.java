@@ -1,0 +1,196 @@
+package clickledger.cluster.disks;
+
+import clickledger.cluster.log.LogFolder;
+import clickledger.cluster.log.Mark;
+import clickledger.cluster.log.RecoveredLog;
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.UnreadableException;
+import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
+import clickledger.raft.MemberId;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The logs that this disk has of one shard: the current one, and those that were set aside. The methods that throw wait for
+ * the disk, and need one caller at a time. A crash at any step leaves work that the next call does.
+ */
+record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardLogs.class);
+
+    /** A disk that keeps failing must not fill up with them. */
+    private static final int MAX_RETIRED = 4;
+
+    /** In place of a node, for the mark of a log that was disowned. */
+    private static final int NOBODY = 0;
+
+    /** Whether it has a log, or had one and has not deleted it. */
+    boolean isExpected() throws IOException {
+        return marks.notes(shard).stream().anyMatch(note -> note.key().node() == node && !note.deleted())
+                || !data.list(retiredFolder()).isEmpty()
+                || data.exists(current().path());
+    }
+
+    void found(MemberId self, Base base) throws IOException {
+        if (!current().exists()) {
+            current().create(self, base);
+        }
+    }
+
+    /**
+     * Gives a log that is sound, believed, durable and marked.
+     *
+     * @param newIncarnation for the case that there is none
+     */
+    RecoveredLog open(Base checkpoint, long newIncarnation) throws IOException {
+        RecoveredLog log = believeOrRetire(checkpoint);
+        Optional<String> voter = log != null && log.namesSelf() ? Optional.empty() : findRetiredVoter(checkpoint);
+        if (voter.isPresent()) {
+            if (log != null) {
+                data.rename(current().path(), nextRetiredPath());
+            }
+            data.rename(voter.get(), current().path());
+            log = current().recover(checkpoint);
+            LOG.info("{} takes its vote back: the log of {} is sound after all", shard, log.self());
+        } else if (log == null) {
+            LOG.info("{} has no log to go on with, and joins as a newcomer", shard);
+            current().create(new MemberId(node, newIncarnation), Base.EMPTY);
+            log = current().recover(checkpoint);
+        }
+        // It may have been read a second time.
+        Optional<String> objection = objection(log);
+        if (objection.isPresent()) {
+            throw new IOException(objection.get());
+        }
+        log.sync();
+        mark(log.self(), log.runs().mark());
+        marks.sync();
+        return log;
+    }
+
+    /** The path of a log that was set aside, though it is a voter's, sound and believed. The latest comes first. */
+    Optional<String> findRetiredVoter(Base checkpoint) throws IOException {
+        for (int number : retiredNumbers().reversed()) {
+            LogFolder folder = new LogFolder(data, retiredPath(number));
+            try {
+                RecoveredLog log = folder.recover(checkpoint);
+                if (log.namesSelf() && objection(log).isEmpty()) {
+                    return Optional.of(folder.path());
+                }
+            } catch (UnreadableException e) {
+                LOG.debug("a retired log is still unreadable", e);
+            }
+        }
+        return Optional.empty();
+    }
+
+    void mark(MemberId self, Mark mark) throws IOException {
+        marks.write(new MarkFile.Note(key(node, self), mark, false));
+    }
+
+    /** Keeps another node's mark beside this node's own, so that it still counts when that node is out of reach. */
+    void noteObjection(MemberId self, int witness, Mark mark) {
+        marks.put(new MarkFile.Note(key(witness, self), mark, false));
+    }
+
+    void disown(MemberId self) {
+        noteObjection(self, NOBODY, Mark.UNREACHABLE);
+    }
+
+    void dropRetired() throws IOException {
+        data.delete(retiredFolder());
+    }
+
+    /** The marks stay, since an old copy of the disk may bring the log back. */
+    void delete() throws IOException {
+        dropRetired();
+        data.delete(current().path());
+        for (MarkFile.Note note : marks.notes(shard)) {
+            marks.put(new MarkFile.Note(note.key(), note.mark(), true));
+        }
+        marks.sync();
+    }
+
+    private @Nullable RecoveredLog believeOrRetire(Base checkpoint) throws IOException {
+        String problem;
+        try {
+            if (!current().exists()) {
+                data.delete(current().path());
+                return null;
+            }
+            RecoveredLog log = current().recover(checkpoint);
+            Optional<String> objection = objection(log);
+            if (objection.isEmpty()) {
+                return log;
+            }
+            problem = objection.get();
+        } catch (UnreadableException e) {
+            problem = String.valueOf(e.getMessage());
+        }
+        marks.sync();
+        List<Integer> retired = retiredNumbers();
+        if (retired.size() >= MAX_RETIRED) {
+            // The first was the last to serve. The others never did.
+            data.delete(retiredPath(retired.get(1)));
+        }
+        String path = nextRetiredPath();
+        data.rename(current().path(), path);
+        LOG.warn("{} gives up its vote, and keeps its log in {}: {}", shard, data.describe(path), problem);
+        return null;
+    }
+
+    private Optional<String> objection(RecoveredLog log) {
+        MemberId self = log.self();
+        if (self.node() != node) {
+            return Optional.of("it is the log of " + self);
+        }
+        return marks.notes(shard).stream()
+                .filter(note ->
+                        note.key().log() == self.incarnation() && !log.runs().covers(note.mark()))
+                .findFirst()
+                .map(note -> describe(note, log));
+    }
+
+    private String describe(MarkFile.Note note, RecoveredLog log) {
+        if (note.mark().equals(Mark.UNREACHABLE)) {
+            return log.self() + " has been replaced, or is known to have forgotten something";
+        }
+        String witness = note.key().node() == node
+                ? "the mark beside the configuration"
+                : "node " + note.key().node();
+        return "the disk lacks records of " + log.self() + " that " + witness + " knows of";
+    }
+
+    private MarkFile.Key key(int witness, MemberId self) {
+        return new MarkFile.Key(witness, shard, self.incarnation());
+    }
+
+    private LogFolder current() {
+        return new LogFolder(data, shard + "/log");
+    }
+
+    private String retiredFolder() {
+        return shard + "/log.retired";
+    }
+
+    private String retiredPath(int number) {
+        return retiredFolder() + "/" + number;
+    }
+
+    private String nextRetiredPath() throws IOException {
+        List<Integer> numbers = retiredNumbers();
+        return retiredPath(numbers.isEmpty() ? 1 : numbers.getLast() + 1);
+    }
+
+    private List<Integer> retiredNumbers() throws IOException {
+        return data.list(retiredFolder()).stream()
+                .filter(name -> name.matches("\\d{1,9}"))
+                .map(Integer::valueOf)
+                .sorted()
+                .toList();
+    }
+}
