@@ -26,7 +26,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
         SmallFile.write(data, FILE, VERSION, this);
     }
 
-    /** @throws ConfigException if it is another node's */
+    /** Refuses another node's folder. */
     public void check(NodeConfig config, Disk data) {
         String ownClusterId = config.spec().clusterId();
         if (!clusterId.equals(ownClusterId) || node != config.nodeId()) {

@@ -47,14 +47,14 @@ public final class MarkFile implements Closeable {
     private final AtomicBoolean unsynced = new AtomicBoolean();
     private int sizeBytes;
 
-    /** @param node in {@link #OWN} the node that gave the mark, and in {@link #PEERS} the one that has the log */
+    /** Names a slot. In {@link #OWN} its node is the one that gave the mark, and in {@link #PEERS} the one that has the log. */
     public record Key(int node, String shard, long log) {
         public Key(int node, ShardId shard, long log) {
             this(node, shard.toString(), log);
         }
     }
 
-    /** @param deleted whether the log was deleted on purpose */
+    /** A slot's content. It is {@code deleted} once the log was deleted on purpose. */
     public record Note(Key key, Mark mark, boolean deleted) {}
 
     private static final class Slot {

@@ -83,6 +83,8 @@ public final class PhysicalLog implements RaftLog {
     private @Nullable CompletableFuture<Done> closed;
 
     /**
+     * Begins a run.
+     *
      * @param recovered synced, marked and believed
      * @param run random
      */

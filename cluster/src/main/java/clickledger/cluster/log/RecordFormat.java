@@ -68,12 +68,12 @@ final class RecordFormat {
     static Encoded encode(LogRecord record) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         bytes.write(new byte[HEAD_BYTES]);
-        byte kind = writeBody(record, new DataOutputStream(bytes));
+        writeBody(record, new DataOutputStream(bytes));
         byte[] head = bytes.toByteArray();
         byte[] payload = record instanceof LogRecord.Append(long _, Entry.Command(long _, LogPayload command))
                 ? command.load()
                 : NO_PAYLOAD;
-        ByteBuffer.wrap(head).put(kind).putInt(head.length - HEAD_BYTES + payload.length);
+        ByteBuffer.wrap(head).put(kindOf(record)).putInt(head.length - HEAD_BYTES + payload.length);
         CRC32C crc = new CRC32C();
         crc.update(head);
         crc.update(payload);
@@ -124,39 +124,32 @@ final class RecordFormat {
         };
     }
 
-    /** Gives the kind. */
-    private static byte writeBody(LogRecord record, DataOutputStream out) throws IOException {
+    private static void writeBody(LogRecord record, DataOutputStream out) throws IOException {
         switch (record) {
-            case LogRecord.Start start -> {
-                write(start, out);
-                return START;
-            }
-            case LogRecord.Ballot(Write.Ballot ballot) -> {
-                write(ballot, out);
-                return BALLOT;
-            }
+            case LogRecord.Start start -> write(start, out);
+            case LogRecord.Ballot(Write.Ballot ballot) -> write(ballot, out);
             case LogRecord.Append(long index, Entry entry) -> {
                 out.writeLong(index);
                 out.writeLong(entry.term());
                 if (entry instanceof Entry.Change change) {
                     write(change.voters(), out);
-                    return CHANGE;
                 }
-                return COMMAND;
             }
-            case LogRecord.Truncation(long firstIndex) -> {
-                out.writeLong(firstIndex);
-                return TRUNCATION;
-            }
-            case LogRecord.Reset(Base base) -> {
-                write(base, out);
-                return RESET;
-            }
-            case LogRecord.Trim(Base base) -> {
-                write(base, out);
-                return TRIM;
-            }
+            case LogRecord.Truncation(long firstIndex) -> out.writeLong(firstIndex);
+            case LogRecord.Reset(Base base) -> write(base, out);
+            case LogRecord.Trim(Base base) -> write(base, out);
         }
+    }
+
+    private static byte kindOf(LogRecord record) {
+        return switch (record) {
+            case LogRecord.Start _ -> START;
+            case LogRecord.Ballot _ -> BALLOT;
+            case LogRecord.Append append -> append.entry() instanceof Entry.Change ? CHANGE : COMMAND;
+            case LogRecord.Truncation _ -> TRUNCATION;
+            case LogRecord.Reset _ -> RESET;
+            case LogRecord.Trim _ -> TRIM;
+        };
     }
 
     private static void write(LogRecord.Start start, DataOutputStream out) throws IOException {

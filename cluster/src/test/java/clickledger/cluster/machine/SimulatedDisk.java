@@ -1,0 +1,373 @@
+package clickledger.cluster.machine;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+
+/**
+ * A disk in memory, for one thread, whose faults follow from a seed. A folder exists while it holds a file. A killed process
+ * needs no call: all that it wrote stays, and stays at the mercy of a later power cut until it is synced.
+ */
+public final class SimulatedDisk implements Disk {
+    /** Thrown into the code that was running. It is an error, so that no handler mistakes it for a failed call. */
+    public static final class PowerCut extends Error {
+        public PowerCut(String step) {
+            super("the power failed when it " + step, null, false, false);
+        }
+    }
+
+    private static final long FREE_BYTES = 1L << 40;
+
+    private final RandomGenerator random;
+    private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
+    private Consumer<String> onStep = _ -> {};
+    private long stepsToPowerCut;
+    private boolean off;
+    private long freeBytes = FREE_BYTES;
+    private double readErrorRate;
+    private double passingErrorRate;
+
+    public SimulatedDisk(RandomGenerator random) {
+        this.random = random;
+    }
+
+    // Faults.
+
+    /** The listener hears of each step that changes the disk, before and after. It may throw, as a crash there. */
+    public void onStep(Consumer<String> listener) {
+        onStep = listener;
+    }
+
+    /** At that step from now, counted from 1, the power fails. Every call throws {@link PowerCut} until {@link #powerOn}. */
+    public void cutPowerAtStep(long step) {
+        stepsToPowerCut = step;
+    }
+
+    public boolean isOff() {
+        return off;
+    }
+
+    public void powerOn() {
+        off = false;
+        stepsToPowerCut = 0;
+    }
+
+    /** Loses or tears what was not synced. The disk is usable at once. */
+    public void cutPower() {
+        files.values().removeIf(file -> !file.named && random.nextBoolean());
+        files.values().forEach(file -> file.cutPower(random));
+    }
+
+    /** What {@link #freeBytes} says from now on. At zero, all that needs room fails. */
+    public void setFreeBytes(long bytes) {
+        freeBytes = bytes;
+    }
+
+    public void setFull(boolean full) {
+        freeBytes = full ? 0 : FREE_BYTES;
+    }
+
+    /** The share of reads that fail with EIO, though the next may succeed. */
+    public void setReadErrorRate(double share) {
+        readErrorRate = share;
+    }
+
+    /** The share of reads and changes that fail without saying anything about the stored bytes. */
+    public void setPassingErrorRate(double share) {
+        passingErrorRate = share;
+    }
+
+    /** Each read of this file gives EIO, under any name, until it is replaced or {@link #mendSectors mended}. */
+    public void makeUnreadable(String path) {
+        files.get(path).unreadable = true;
+    }
+
+    public void mendSectors() {
+        files.values().forEach(file -> file.unreadable = false);
+    }
+
+    public void flipBit(String path, int offset, int bit) {
+        files.get(path).flipBit(offset, bit);
+    }
+
+    /** Flips a bit before the zeros that may pad the file. */
+    public void flipBit(String path) {
+        SimulatedFile file = files.get(path);
+        int used = file.size;
+        while (used > 1 && file.bytes[used - 1] == 0) {
+            used--;
+        }
+        file.flipBit(random.nextInt(used), random.nextInt(Byte.SIZE));
+    }
+
+    /** One of the files with some content whose whole path matches. */
+    public Optional<String> randomFile(String pattern) {
+        List<String> paths =
+                paths(pattern).stream().filter(path -> files.get(path).size > 0).toList();
+        return paths.isEmpty() ? Optional.empty() : Optional.of(paths.get(random.nextInt(paths.size())));
+    }
+
+    public List<String> paths(String pattern) {
+        return files.keySet().stream().filter(path -> path.matches(pattern)).toList();
+    }
+
+    /** For checkers: no fault touches it, and it draws no random number. Null if there is no such file. */
+    public byte[] peek(String path) {
+        SimulatedFile file = files.get(path);
+        return file == null ? null : file.read(0, Integer.MAX_VALUE);
+    }
+
+    public void empty() {
+        files.clear();
+    }
+
+    /** What a reader sees now, all of it durable. It is cheap, since files share their bytes until one changes. */
+    public SimulatedDisk copy() {
+        SimulatedDisk copy = new SimulatedDisk(random);
+        copy.putBack(this);
+        return copy;
+    }
+
+    /** Makes this disk hold exactly what the other does. */
+    public void putBack(SimulatedDisk copy) {
+        files.clear();
+        copy.files.forEach((path, file) -> files.put(path, file.copy()));
+    }
+
+    // The disk.
+
+    @Override
+    public Optional<byte[]> read(String path) throws IOException {
+        return exists(path) ? Optional.of(readUncached(path, 0, Integer.MAX_VALUE)) : Optional.empty();
+    }
+
+    @Override
+    public byte[] read(String path, long offset, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        read(path, offset, bytes, 0, length);
+        return bytes;
+    }
+
+    void read(String path, long position, byte[] into, int offset, int length) throws IOException {
+        SimulatedFile file = readable(path);
+        if (position + length > file.size) {
+            throw new UnreadableException(path, "it is too short");
+        }
+        System.arraycopy(file.bytes, (int) position, into, offset, length);
+    }
+
+    @Override
+    public byte[] readUncached(String path, long offset, int maxLength) throws IOException {
+        return readable(path).read(offset, maxLength);
+    }
+
+    @Override
+    public void checksum(String path, long offset, int length, CRC32C crc) throws IOException {
+        crc.update(read(path, offset, length));
+    }
+
+    @Override
+    public void replace(String path, byte[] content) throws IOException {
+        requireRoom();
+        change("writes " + path, () -> files.put(path, new SimulatedFile(content.clone())));
+    }
+
+    @Override
+    public Appender append(String path) throws IOException {
+        if (exists(path)) {
+            throw new FileAlreadyExistsException(path);
+        }
+        requireRoom();
+        SimulatedFile file = new SimulatedFile(new byte[0]);
+        file.named = false;
+        change("creates " + path, () -> files.put(path, file));
+        return new Appender() {
+            @Override
+            public void write(byte[] bytes) throws IOException {
+                requireRoom();
+                file.write(file.size, bytes);
+            }
+
+            @Override
+            public void sync() throws IOException {
+                change("syncs " + path, file::sync);
+            }
+
+            @Override
+            public void close() {
+                requirePower();
+            }
+        };
+    }
+
+    @Override
+    public Overwriter overwrite(String path) throws IOException {
+        SimulatedFile file = existing(path);
+        return new Overwriter() {
+            @Override
+            public void write(long offset, byte[] bytes) throws IOException {
+                if (offset + bytes.length > file.size) {
+                    requireRoom();
+                }
+                change("changes " + path, () -> file.write((int) offset, bytes));
+            }
+
+            @Override
+            public void sync() throws IOException {
+                change("syncs " + path, file::sync);
+            }
+
+            @Override
+            public void close() {
+                requirePower();
+            }
+        };
+    }
+
+    @Override
+    public void sync(String path) throws IOException {
+        change("syncs " + path, existing(path)::sync);
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        if (!exists(from)) {
+            throw new NoSuchFileException(from);
+        }
+        if (exists(to)) {
+            throw new FileAlreadyExistsException(to);
+        }
+        change("renames " + from, () -> {
+            for (String path : tree(from)) {
+                SimulatedFile file = files.remove(path);
+                file.named |= path.equals(from);
+                files.put(to + path.substring(from.length()), file);
+            }
+        });
+    }
+
+    @Override
+    public List<String> list(String folder) throws IOException {
+        mayFail();
+        TreeSet<String> names = new TreeSet<>();
+        int start = folder.isEmpty() ? 0 : folder.length() + 1;
+        for (String path : inside(folder).keySet()) {
+            int slash = path.indexOf('/', start);
+            names.add(path.substring(start, slash < 0 ? path.length() : slash));
+        }
+        return List.copyOf(names);
+    }
+
+    @Override
+    public boolean exists(String path) {
+        requirePower();
+        return files.containsKey(path) || !inside(path).isEmpty();
+    }
+
+    @Override
+    public long sizeBytes(String path) {
+        requirePower();
+        SimulatedFile file = files.get(path);
+        return file == null ? -1 : file.size;
+    }
+
+    @Override
+    public void delete(String path) throws IOException {
+        List<String> doomed = tree(path);
+        while (!doomed.isEmpty()) {
+            String next = doomed.remove(doomed.size() == 1 ? 0 : random.nextInt(doomed.size()));
+            change("deletes " + next, () -> files.remove(next));
+        }
+    }
+
+    @Override
+    public Store openStore(String folder) {
+        return new SimulatedStore(this, folder);
+    }
+
+    @Override
+    public long freeBytes() {
+        return freeBytes;
+    }
+
+    @Override
+    public String describe(String path) {
+        return path;
+    }
+
+    private NavigableMap<String, SimulatedFile> inside(String folder) {
+        return folder.isEmpty() ? files : files.subMap(folder + '/', true, folder + (char) ('/' + 1), false);
+    }
+
+    private List<String> tree(String path) {
+        return new ArrayList<>(
+                files.containsKey(path) ? List.of(path) : inside(path).keySet());
+    }
+
+    private SimulatedFile existing(String path) throws IOException {
+        requirePower();
+        SimulatedFile file = files.get(path);
+        if (file == null) {
+            throw new NoSuchFileException(path);
+        }
+        return file;
+    }
+
+    private SimulatedFile readable(String path) throws IOException {
+        mayFail();
+        SimulatedFile file = existing(path);
+        if (file.unreadable || happens(readErrorRate)) {
+            throw new UnreadableException(path, "Input/output error");
+        }
+        return file;
+    }
+
+    private void change(String what, Runnable change) throws IOException {
+        mayFail();
+        step(what);
+        change.run();
+        step(what + ", and is done");
+    }
+
+    private void step(String what) {
+        if (stepsToPowerCut > 0 && --stepsToPowerCut == 0) {
+            cutPower();
+            off = true;
+            throw new PowerCut(what);
+        }
+        onStep.accept(what);
+    }
+
+    private void mayFail() throws IOException {
+        requirePower();
+        if (happens(passingErrorRate)) {
+            throw new IOException("Too many open files");
+        }
+    }
+
+    private void requireRoom() throws IOException {
+        requirePower();
+        if (freeBytes == 0) {
+            throw new IOException("No space left on device");
+        }
+    }
+
+    private void requirePower() {
+        if (off) {
+            throw new PowerCut("was off");
+        }
+    }
+
+    private boolean happens(double share) {
+        return share > 0 && random.nextDouble() < share;
+    }
+}

@@ -1,0 +1,105 @@
+package clickledger.cluster.machine;
+
+import static clickledger.cluster.machine.Disk.SECTOR_BYTES;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/** A file of a {@link SimulatedDisk}: what a reader sees, and how much of that would outlive a power cut. */
+final class SimulatedFile {
+    byte[] bytes;
+    int size;
+
+    /** Whether a bad sector makes every read fail. */
+    boolean unreadable;
+
+    /** Whether its name is durable. */
+    boolean named;
+
+    /** All before this offset is durable. */
+    private int unsyncedFrom;
+
+    /** What is durable from there on. */
+    private byte[] syncedTail = {};
+
+    /** Whether another file has the same array. */
+    private boolean shared;
+
+    /** A durable one, which takes the array. */
+    SimulatedFile(byte[] content) {
+        bytes = content;
+        size = content.length;
+        sync();
+    }
+
+    SimulatedFile copy() {
+        SimulatedFile copy = new SimulatedFile(bytes);
+        copy.size = size;
+        copy.sync();
+        copy.shared = true;
+        shared = true;
+        return copy;
+    }
+
+    byte[] read(long offset, int maxLength) {
+        int from = (int) Math.min(offset, size);
+        return Arrays.copyOfRange(bytes, from, from + Math.min(maxLength, size - from));
+    }
+
+    void write(int offset, byte[] content) {
+        if (offset < unsyncedFrom) {
+            byte[] tail = Arrays.copyOfRange(bytes, offset, unsyncedFrom + syncedTail.length);
+            System.arraycopy(syncedTail, 0, tail, unsyncedFrom - offset, syncedTail.length);
+            syncedTail = tail;
+            unsyncedFrom = offset;
+        }
+        resize(Math.max(size, offset + content.length));
+        System.arraycopy(content, 0, bytes, offset, content.length);
+    }
+
+    void sync() {
+        named = true;
+        unsyncedFrom = size;
+        syncedTail = new byte[0];
+    }
+
+    void flipBit(int offset, int bit) {
+        resize(size);
+        bytes[offset] ^= (byte) (1 << bit);
+    }
+
+    /** Keeps all, some or none of the sectors that were not synced, and any length from the synced one on. */
+    void cutPower(RandomGenerator random) {
+        int syncedSize = unsyncedFrom + syncedTail.length;
+        if (unsyncedFrom < size) {
+            resize(size);
+            double keptShare = random.nextInt(5) / 4.0;
+            for (int from = unsyncedFrom; from < size; ) {
+                int to = Math.min(size, (from / SECTOR_BYTES + 1) * SECTOR_BYTES);
+                if (random.nextDouble() >= keptShare) {
+                    for (int at = from; at < to; at++) {
+                        bytes[at] = at < syncedSize ? syncedTail[at - unsyncedFrom] : 0;
+                    }
+                }
+                from = to;
+            }
+            if (random.nextBoolean()) {
+                int sectors = random.nextInt(syncedSize / SECTOR_BYTES, size / SECTOR_BYTES + 3);
+                resize(Math.max(syncedSize, sectors * SECTOR_BYTES));
+            }
+        }
+        sync();
+    }
+
+    /** Also makes the array this file's own. */
+    private void resize(int newSize) {
+        if (shared || newSize > bytes.length) {
+            bytes = Arrays.copyOf(bytes, newSize > bytes.length ? Math.max(newSize, 2 * bytes.length) : bytes.length);
+            shared = false;
+        }
+        if (newSize > size) {
+            Arrays.fill(bytes, size, newSize, (byte) 0);
+        }
+        size = newSize;
+    }
+}
