@@ -125,6 +125,14 @@ groups:
           summary: "{{ $labels.instance }} has damaged files that no replica in reach can repair."
           runbook: docs/runbooks.md#filedamaged
 
+      - alert: ClusterTimeApart
+        expr: max by (job) (abs(clickledger_clock_lag_seconds)) > 30
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The cluster time is {{ $value | humanizeDuration }} from the machines' clocks. If they are right, run: clickledger clock --confirm TIME"
+          runbook: docs/runbooks.md#clustertimeapart
+
       - alert: ClockWrong
         expr: clickledger_clock_agrees == 0
         for: 2m

@@ -28,6 +28,7 @@ tests:
       - {series: 'clickledger_repaired_files_total', values: 1x30}
       - {series: 'clickledger_damaged_files', values: 0x30}
       - {series: 'clickledger_clock_agrees', values: 1x30}
+      - {series: 'clickledger_clock_lag_seconds', values: 4x20 900 4x8}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -59,6 +60,7 @@ tests:
       - {series: 'clickledger_repaired_files_total', values: 0x20 1x9}
       - {series: 'clickledger_damaged_files', values: 1x30}
       - {series: 'clickledger_clock_agrees', values: 0x30}
+      - {series: 'clickledger_clock_lag_seconds', values: 259200x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -79,3 +81,4 @@ tests:
           - {labels: '{alertname="FileRepaired"}', value: 1}
           - {labels: '{alertname="FileDamaged"}', value: 1}
           - {labels: '{alertname="ClockWrong"}', value: 1}
+          - {labels: '{alertname="ClusterTimeApart"}', value: 1}

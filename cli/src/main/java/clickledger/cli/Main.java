@@ -17,6 +17,7 @@ import clickledger.cli.local.LocalCommand;
 import clickledger.cli.members.InitCommand;
 import clickledger.cli.members.NodesCommand;
 import clickledger.cli.node.NodeCommand;
+import clickledger.cli.status.ClockCommand;
 import clickledger.cli.status.StatusCommand;
 import clickledger.cli.token.TokenCommand;
 import clickledger.core.replica.Refusal;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
             BackupCommand.class,
             RestoreCommand.class,
             GapCommand.class,
+            ClockCommand.class,
             NodeCommand.class,
             NodesCommand.class,
         })

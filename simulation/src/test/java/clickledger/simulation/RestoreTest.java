@@ -59,7 +59,8 @@ class RestoreTest {
                 world.spec(),
                 world.spec().allShards().stream()
                         .map(shard -> backups.get(shard).checkpoint())
-                        .toList());
+                        .toList(),
+                0);
         if (snapshot.misfit().isPresent()) {
             return false;
         }

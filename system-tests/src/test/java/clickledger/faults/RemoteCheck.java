@@ -60,8 +60,8 @@ public final class RemoteCheck {
     private static void awaitSeal(Endpoint endpoint, Billing billing, long cutMs) {
         String path = "/v1/periods/"
                 + billing.period(cutMs - billing.graceMs() - Duration.ofHours(1).toMillis());
-        System.out.println(
-                "waiting for the seal after " + Instant.ofEpochMilli(cutMs) + "; set the nodes' clocks past that");
+        System.out.println("waiting for the seal after " + Instant.ofEpochMilli(cutMs)
+                + "; set the nodes' clocks past that, and confirm it");
         while (true) {
             try {
                 if (endpoint.get(path).required("state").asString().equals("sealed")) {

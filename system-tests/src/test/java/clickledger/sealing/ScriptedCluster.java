@@ -10,6 +10,7 @@ import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.WindowKey;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
@@ -197,6 +198,14 @@ class ScriptedCluster implements ReplicaContext, Shards {
     public OptionalLong trustedNowMs() {
         return OptionalLong.empty();
     }
+
+    @Override
+    public long clockLagMs() {
+        return 0;
+    }
+
+    @Override
+    public void offered(AttemptRows attempts) {}
 
     @Override
     public boolean diskLow() {

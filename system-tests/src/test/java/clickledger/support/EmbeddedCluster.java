@@ -17,7 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Three real nodes on a manual clock, inside this JVM so that a test can wrap their replicas. */
+/** Three real nodes, inside this JVM so that a test can wrap their replicas or shift their wall clocks. */
 public final class EmbeddedCluster implements AutoCloseable {
     private static final int NODES = 3;
 
@@ -28,8 +28,12 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     public EmbeddedCluster(Path directory, Instant now, Map<String, String> settings, Node.Environment environment)
             throws IOException {
+        this(directory, new LocalCluster.Shape(NODES, now, settings), environment);
+    }
+
+    public EmbeddedCluster(Path directory, LocalCluster.Shape shape, Node.Environment environment) throws IOException {
         this.environment = environment;
-        local = LocalCluster.create(directory, Ports.free(), new LocalCluster.Shape(NODES, now, settings));
+        local = LocalCluster.create(directory, Ports.free(), shape);
         try {
             for (int id = 1; id <= NODES; id++) {
                 start(id);

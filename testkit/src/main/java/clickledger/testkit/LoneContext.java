@@ -2,6 +2,7 @@ package clickledger.testkit;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
@@ -69,4 +70,12 @@ public abstract class LoneContext<F extends FileStore> implements ReplicaContext
     public List<Integer> voters() {
         return List.of(node());
     }
+
+    @Override
+    public long clockLagMs() {
+        return 0;
+    }
+
+    @Override
+    public void offered(AttemptRows attempts) {}
 }

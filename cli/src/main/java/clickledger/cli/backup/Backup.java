@@ -96,7 +96,11 @@ final class Backup {
             problem = problem.or(() -> takeControl(spec, controlBefore, taken));
             if (problem.isEmpty()) {
                 Snapshot snapshot = new Snapshot(
-                        spec, spec.allShards().stream().map(taken::get).toList());
+                        spec,
+                        spec.allShards().stream().map(taken::get).toList(),
+                        spec.manualClock()
+                                ? 0
+                                : client.get("/v1/clock").required("leapt_ms").longValue());
                 problem = snapshot.misfit();
                 if (problem.isEmpty()) {
                     return snapshot;

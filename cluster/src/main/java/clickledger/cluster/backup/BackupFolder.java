@@ -84,15 +84,22 @@ public record BackupFolder(Path directory) {
         return name;
     }
 
-    /** Deletes all but the newest snapshots, and then the files that none of those needs. */
+    /** Deletes the snapshots that {@link Pruning} doesn't keep, and then the files that none of the others needs. */
     public void prune(int keep) throws IOException {
         List<String> names = snapshots();
+        List<Snapshot> all = new ArrayList<>();
+        for (String name : names) {
+            all.add(read(name));
+        }
+        List<Pruning.Taken> taken = all.stream()
+                .map(snapshot -> new Pruning.Taken(snapshot.completeThroughMs(), snapshot.leaptMs()))
+                .toList();
         List<Snapshot> kept = new ArrayList<>();
         for (int i = 0; i < names.size(); i++) {
-            if (i < names.size() - keep) {
-                Files.delete(directory.resolve(names.get(i) + SUFFIX));
+            if (Pruning.keeps(taken, i, keep)) {
+                kept.add(all.get(i));
             } else {
-                kept.add(read(names.get(i)));
+                Files.delete(directory.resolve(names.get(i) + SUFFIX));
             }
         }
         Durable.syncDirectory(directory);

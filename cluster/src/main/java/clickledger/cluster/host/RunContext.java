@@ -3,6 +3,7 @@ package clickledger.cluster.host;
 import clickledger.cluster.raft.LogBase;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
@@ -91,6 +92,16 @@ record RunContext(ReplicaRun run, HostServices services) implements ReplicaConte
     @Override
     public OptionalLong trustedNowMs() {
         return services.peers().trustedNowMs(voters());
+    }
+
+    @Override
+    public long clockLagMs() {
+        return services.peers().clock().lagMs();
+    }
+
+    @Override
+    public void offered(AttemptRows attempts) {
+        services.peers().clock().offered(attempts);
     }
 
     @Override

@@ -45,6 +45,11 @@ public record Roster(long version, int replicas, int lastId, List<Seat> seats, L
         return seats.stream().map(Seat::member).toList();
     }
 
+    /** The fewest nodes on which a shard can serve. */
+    public int quorum() {
+        return Math.min(replicas, seats.size()) / 2 + 1;
+    }
+
     public Optional<Seat> find(int node) {
         return seats.stream().filter(seat -> seat.member().id() == node).findFirst();
     }

@@ -1,10 +1,12 @@
 package clickledger.cluster.net;
 
 import clickledger.cluster.config.Member;
+import clickledger.cluster.time.ClockReading;
+import clickledger.cluster.time.ClockStatus;
+import clickledger.cluster.time.NodeClock;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,8 +36,7 @@ public final class Peers {
 
     private final PeerTransport transport;
     private final Directory directory;
-    private final InstantSource wallClock;
-    private final ClockGuard clockGuard;
+    private final NodeClock clock;
     private final Rounds rounds;
     private final long bootId = ThreadLocalRandom.current().nextLong();
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
@@ -58,7 +59,7 @@ public final class Peers {
     public record NodeView(Member member, State state, List<ReplicaReport> replicas) {}
 
     /** Sent to each peer, which answers with its own. */
-    record Heartbeat(long bootId, long sequence, long wallMs, boolean started, List<ReplicaReport> replicas)
+    record Heartbeat(long bootId, long sequence, ClockReading clock, boolean started, List<ReplicaReport> replicas)
             implements Request<Heartbeat> {
         @Override
         public Lane lane() {
@@ -66,11 +67,10 @@ public final class Peers {
         }
     }
 
-    public Peers(PeerTransport transport, Directory directory, InstantSource wallClock) {
+    public Peers(PeerTransport transport, Directory directory, NodeClock clock) {
         this.transport = transport;
         this.directory = directory;
-        this.wallClock = wallClock;
-        clockGuard = new ClockGuard(transport.self(), wallClock, Elapsed::nowMs);
+        this.clock = clock;
         rounds = new Rounds(transport.self());
         transport.serve(Heartbeat.class, (from, heartbeat) -> {
             if (!isUp(from)) {
@@ -79,6 +79,10 @@ public final class Peers {
             note(from, heartbeat);
             return CompletableFuture.completedFuture(ownHeartbeat());
         });
+        transport.serve(ClockStatus.Read.class, (_, _) -> CompletableFuture.completedFuture(clock.status()));
+        transport.serve(
+                ClockStatus.Confirm.class,
+                (_, confirm) -> CompletableFuture.completedFuture(clock.confirm(confirm.wallMs())));
         transport.timers().execute(this::beatForever);
     }
 
@@ -124,9 +128,13 @@ public final class Peers {
         leaderListeners.add(listener);
     }
 
-    /** The wall clock, if it is within 2 s of a majority of the voters' clocks. */
+    public NodeClock clock() {
+        return clock;
+    }
+
+    /** The cluster time, if this node's wall clock is within 2 s of a majority of the voters'. */
     public OptionalLong trustedNowMs(List<Integer> voters) {
-        return clockGuard.trustedNowMs(voters);
+        return clock.trustedNowMs(voters);
     }
 
     private NodeView view(Member member) {
@@ -140,6 +148,7 @@ public final class Peers {
 
     private void beatForever() {
         transport.timers().schedule(this::beatForever, ROUND_MS, TimeUnit.MILLISECONDS);
+        clock.tick();
         Heartbeat own = ownHeartbeat();
         Set<Integer> fellows = new HashSet<>();
         own.replicas().forEach(replica -> fellows.addAll(replica.voters()));
@@ -163,7 +172,7 @@ public final class Peers {
         transport.call(node, own, TIMEOUT_MS).whenComplete((answer, failure) -> {
             boolean wasUp = Boolean.TRUE.equals(answering.put(node, failure == null));
             if (failure == null) {
-                clockGuard.heard(node, answer.wallMs(), sentMs);
+                clock.heard(node, answer.clock(), sentMs);
                 note(node, answer);
             } else if (Elapsed.nowMs() - sentMs >= TIMEOUT_MS) {
                 transport.reset(node);
@@ -187,7 +196,7 @@ public final class Peers {
     private synchronized Heartbeat ownHeartbeat() {
         List<ReplicaReport> reports = ownReports.get();
         return new Heartbeat(
-                bootId, ++sequence, wallClock.millis(), reports != null, reports == null ? List.of() : reports);
+                bootId, ++sequence, clock.reading(), reports != null, reports == null ? List.of() : reports);
     }
 
     private void note(int node, Heartbeat heartbeat) {

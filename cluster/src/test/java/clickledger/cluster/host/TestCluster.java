@@ -8,11 +8,13 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.cluster.net.Directory;
+import clickledger.cluster.net.Elapsed;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Router;
 import clickledger.cluster.net.Transport;
+import clickledger.cluster.time.NodeClock;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -28,7 +30,6 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -228,8 +229,19 @@ final class TestCluster implements AutoCloseable {
                 Directory directory = new Directory(members);
                 transport = new PeerTransport(id, definition.spec().clusterId(), directory, null);
                 transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
-                Peers peers =
-                        new Peers(transport, directory, () -> Instant.now().plusMillis(clockOffsetMs));
+                Peers peers = new Peers(
+                        transport,
+                        directory,
+                        new NodeClock(
+                                new NodeClock.Surroundings(
+                                        transport.self(),
+                                        false,
+                                        () -> System.currentTimeMillis() + clockOffsetMs,
+                                        Elapsed::nowMs,
+                                        () -> directory.members().size(),
+                                        () -> directory.members().size() / 2 + 1,
+                                        _ -> {}),
+                                null));
                 router = new Router(transport, peers);
                 host = RaftHost.start(config, new LossyTransport(transport), peers, router, _ -> NumberList::new);
                 router.attach(host);

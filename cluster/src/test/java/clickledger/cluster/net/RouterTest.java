@@ -3,6 +3,7 @@ package clickledger.cluster.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.Member;
+import clickledger.cluster.time.NodeClock;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -12,7 +13,6 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -119,7 +119,19 @@ class RouterTest {
         TestNode(int id) {
             Directory directory = new Directory(members);
             transport = new PeerTransport(id, "test", directory, null);
-            peers = new Peers(transport, directory, InstantSource.system());
+            peers = new Peers(
+                    transport,
+                    directory,
+                    new NodeClock(
+                            new NodeClock.Surroundings(
+                                    transport.self(),
+                                    false,
+                                    System::currentTimeMillis,
+                                    Elapsed::nowMs,
+                                    () -> directory.members().size(),
+                                    () -> directory.members().size() / 2 + 1,
+                                    _ -> {}),
+                            null));
             router = new Router(transport, peers);
         }
 

@@ -15,8 +15,9 @@ import java.util.Optional;
  * then joined into one.
  *
  * @param checkpoints in the order of {@link ClusterSpec#allShards}
+ * @param leaptMs the sum of all forward leaps of the cluster time, once the checkpoints had been taken
  */
-public record Snapshot(ClusterSpec spec, List<Checkpoint> checkpoints) {
+public record Snapshot(ClusterSpec spec, List<Checkpoint> checkpoints, long leaptMs) {
     public Checkpoint of(ShardId shard) {
         return checkpoints.get(spec.allShards().indexOf(shard));
     }

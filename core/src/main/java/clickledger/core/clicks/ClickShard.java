@@ -57,6 +57,7 @@ public final class ClickShard implements Replica {
     private final ReplicaContext context;
     private final ClickState state;
     private final Leader leader;
+    private final EarlyWrites writes;
     private final Stories stories;
     private final Searches searches;
     private final Explainer explainer;
@@ -70,6 +71,7 @@ public final class ClickShard implements Replica {
         state = new ClickState(context, parts, saved);
         VoidLookups voidLookups = new VoidLookups(state.ids, context.loop());
         leader = new Leader(context, state.machine, voidLookups, state.outbox, state.archive, parts.maxOutboxBytes());
+        writes = new EarlyWrites(context, state.machine, leader);
         stories = new Stories(context, state.machine, state.ids);
         searches = new Searches(context, state.machine, state.ids);
         explainer = new Explainer(context, state.machine, state.ids, stories);
@@ -90,8 +92,8 @@ public final class ClickShard implements Replica {
     @Override
     public CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
-            case StoreAttempts store -> leader.store(store);
-            case StoreVerdicts store -> leader.store(store);
+            case StoreAttempts store -> writes.store(store);
+            case StoreVerdicts store -> writes.store(store);
             case AdvanceClock advance -> leader.advance(advance);
             case ReadStory read -> stories.read(read);
             case ChangeReads.ReadCauses read -> explainer.causes(read);

@@ -81,6 +81,10 @@ final class Proposer {
         refuseQueued(context.shard() + " has another leader");
     }
 
+    static String whyNoStamp(ReplicaContext context) {
+        return "the clock of " + context.shard() + "'s leader is not within 2 s of a majority's";
+    }
+
     private void tick() {
         if (!stopped) {
             tickDue = true;
@@ -105,7 +109,7 @@ final class Proposer {
         OptionalLong clockMs =
                 context.spec().manualClock() ? OptionalLong.of(context.spec().createdAtMs()) : context.trustedNowMs();
         if (clockMs.isEmpty()) {
-            refuseQueued("the clock of " + context.shard() + "'s leader is not within 2 s of a majority's");
+            refuseQueued(whyNoStamp(context));
         } else {
             propose(take(), clockMs.getAsLong());
         }

@@ -8,6 +8,11 @@ import clickledger.core.model.ItemStatus;
  * @param statuses one {@link ItemStatus#code} for each item, in the request's order
  */
 public record Stored(long stampMs, byte[] statuses) {
+    /** For the sender of an item that is {@link ItemStatus#EARLY}. */
+    public static final String WHY_EARLY =
+            "an event_time is over 5 min ahead of the cluster time, which is behind the machines' clocks;"
+                    + " send it again, and have an operator run: clickledger clock";
+
     public ItemStatus status(int index) {
         return ItemStatus.of(statuses[index]);
     }

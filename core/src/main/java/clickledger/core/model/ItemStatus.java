@@ -7,7 +7,9 @@ public enum ItemStatus {
     TOO_OLD(2),
     IN_FUTURE(3),
     /** A stored verdict whose click, or whose void, is not known yet. */
-    PENDING(4);
+    PENDING(4),
+    /** Not stored, because the cluster time lags and has yet to reach it. */
+    EARLY(15);
 
     private final byte code;
 
@@ -26,6 +28,7 @@ public enum ItemStatus {
             case 2 -> TOO_OLD;
             case 3 -> IN_FUTURE;
             case 4 -> PENDING;
+            case 15 -> EARLY;
             default -> throw new IllegalArgumentException("unknown item status " + code);
         };
     }

@@ -2,6 +2,7 @@ package clickledger.core.replica;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import java.util.List;
 import java.util.OptionalLong;
@@ -43,10 +44,16 @@ public interface ReplicaContext {
     List<Integer> voters();
 
     /**
-     * The wall clock, if it is within 2 s of a majority of this shard's replicas. A leader without one stamps
+     * The cluster time, if this node's wall clock is within 2 s of a majority of this shard's replicas'. A leader without one stamps
      * nothing, and is made to step down. Unused on the manual clock.
      */
     OptionalLong trustedNowMs();
+
+    /** How far the cluster time is behind this node's wall clock, after a leap or a long stop; otherwise 0. */
+    long clockLagMs();
+
+    /** Shows the clock the attempts that this leader was offered, which may pull a lagging cluster time forward. */
+    void offered(AttemptRows attempts);
 
     /** Whether free disk has fallen to the reserve that is kept for sealing. */
     boolean diskLow();

@@ -5,6 +5,7 @@ import clickledger.core.clicks.Stored;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
+import clickledger.core.replica.Refusal;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.List;
 
@@ -64,6 +65,8 @@ final class ClickPart extends Part {
                     row.next();
                 }
                 results.add(ItemResult.untimely(indexOf(item), row.eventTimeMs(), stored.stampMs()));
+            } else if (status == ItemStatus.EARLY) {
+                results.add(ItemResult.retry(indexOf(item), new Refusal(Refusal.Code.UNAVAILABLE, Stored.WHY_EARLY)));
             } else if (status != ItemStatus.ACCEPTED) {
                 results.add(ItemResult.stored(indexOf(item), status));
             }

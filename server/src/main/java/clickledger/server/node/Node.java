@@ -10,9 +10,12 @@ import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.net.Certificates;
 import clickledger.cluster.net.Directory;
+import clickledger.cluster.net.Elapsed;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Router;
+import clickledger.cluster.time.ClockFile;
+import clickledger.cluster.time.NodeClock;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.server.admin.auth.TokenCache;
@@ -80,9 +83,10 @@ public final class Node implements AutoCloseable {
         }
         RosterCopy roster = own(new RosterCopy(config));
         Directory directory = roster.directory();
+        NodeClock clock = openClock(config, roster, environment.wallClock());
         PeerTransport transport = own(new PeerTransport(
                 config.nodeId(), config.spec().clusterId(), directory, Certificates.forPeers(config)));
-        Peers peers = new Peers(transport, directory, environment.wallClock());
+        Peers peers = new Peers(transport, directory, clock);
         Router router = new Router(transport, peers);
         roster.spread(transport);
         transport.listen(config.listenAddress(Setting.PEER_LISTEN));
@@ -114,6 +118,20 @@ public final class Node implements AutoCloseable {
                 config.nodeId(),
                 config.spec().clusterId(),
                 RELEASE);
+    }
+
+    private NodeClock openClock(NodeConfig config, RosterCopy roster, InstantSource wallClock) throws IOException {
+        ClockFile file = own(new ClockFile(config.configDir()));
+        return new NodeClock(
+                new NodeClock.Surroundings(
+                        config.nodeId(),
+                        config.definition().local(),
+                        wallClock::millis,
+                        Elapsed::nowMs,
+                        () -> roster.current().seats().size(),
+                        () -> roster.current().quorum(),
+                        file::save),
+                file.read());
     }
 
     private <T extends AutoCloseable> T own(T part) {

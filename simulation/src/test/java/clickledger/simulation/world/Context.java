@@ -2,6 +2,7 @@ package clickledger.simulation.world;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
@@ -123,6 +124,14 @@ final class Context implements ReplicaContext {
     public OptionalLong trustedNowMs() {
         return world.trustedNowMs(group, member.node());
     }
+
+    @Override
+    public long clockLagMs() {
+        return 0;
+    }
+
+    @Override
+    public void offered(AttemptRows attempts) {}
 
     @Override
     public boolean diskLow() {

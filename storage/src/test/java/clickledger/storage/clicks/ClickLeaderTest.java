@@ -15,8 +15,10 @@ import clickledger.core.clicks.Stored;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,6 +84,28 @@ class ClickLeaderTest {
         assertThat(refusalOf(shard.send(oneClick))).isEqualTo(Refusal.Code.NOT_LEADER);
         shard.settle();
         assertThat(shard.log).isEmpty();
+    }
+
+    @Test
+    void whatIsAheadOnlyOfALaggingClusterTimeIsNeitherStoredNorRejected() {
+        shard.clockLagMs = 3_600_000;
+        long limitMs = START_MS + ClickRules.MAX_AHEAD_MS;
+
+        assertThat(shard.store(
+                        click("a", limitMs + 1),
+                        click("b", limitMs),
+                        click("c", limitMs + 3_600_000),
+                        click("d", limitMs + 3_600_001),
+                        click("b", limitMs)))
+                .containsExactly(
+                        ItemStatus.EARLY, ACCEPTED, ItemStatus.EARLY, ItemStatus.IN_FUTURE, ItemStatus.DUPLICATE);
+        assertThat(shard.store(click("a", limitMs + 1))).containsExactly(ItemStatus.EARLY);
+        assertThat(shard.status().counters().attempts()).isEqualTo(3);
+        Verdict early = new Verdict("v", "a", Verdict.Action.VOID, null, limitMs + 1, "test");
+        assertThat(refusalOf(shard.send(new StoreVerdicts(List.of(early))))).isEqualTo(Refusal.Code.UNAVAILABLE);
+
+        shard.wallClockMs = OptionalLong.of(START_MS + 1);
+        assertThat(shard.store(click("a", limitMs + 1))).containsExactly(ACCEPTED);
     }
 
     @Test

@@ -47,6 +47,7 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     final List<byte[]> log = new ArrayList<>();
 
     OptionalLong wallClockMs = OptionalLong.of(START_MS);
+    long clockLagMs;
     boolean diskLow;
 
     /** While set, proposals get this in place of an outcome and are not stored. */
@@ -219,6 +220,11 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     @Override
     public Shards shards() {
         return this;
+    }
+
+    @Override
+    public long clockLagMs() {
+        return clockLagMs;
     }
 
     @Override

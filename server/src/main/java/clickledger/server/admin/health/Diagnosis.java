@@ -2,9 +2,11 @@ package clickledger.server.admin.health;
 
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
+import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.PeriodStatus;
 import clickledger.server.ingest.GatewayReport;
@@ -65,6 +67,10 @@ final class Diagnosis {
             } else if (behindMs(status.stampMs()) > MAX_SILENCE_MS) {
                 problems.add(shard + " has stored nothing for " + inWords(behindMs(status.stampMs())));
             }
+        }
+        ClockStatus clock = progress.clock();
+        if (clock != null && clock.lagMs() > ClickRules.MAX_AHEAD_MS) {
+            problems.add("clicks at the machines' time get retry, because " + apart(clock));
         }
         for (Peers.NodeView node : progress.nodes()) {
             GatewayReport gateway = details.gateways().get(node.member().id());
@@ -134,6 +140,10 @@ final class Diagnosis {
 
     private List<String> fresh() {
         List<String> problems = new ArrayList<>();
+        ClockStatus clock = progress.clock();
+        if (clock != null && Math.abs(clock.lagMs()) > MAX_LAG_MS) {
+            problems.add(apart(clock));
+        }
         for (ShardId shard : progress.spec().shards(ShardId.Kind.LEDGER)) {
             CountReads.Status status = progress.ledgers().get(shard);
             if (status == null) {
@@ -144,6 +154,14 @@ final class Diagnosis {
             }
         }
         return problems;
+    }
+
+    private static String apart(ClockStatus clock) {
+        boolean behind = clock.lagMs() > 0;
+        return "the cluster time is " + inWords(Math.abs(clock.lagMs())) + (behind ? " behind" : " ahead of")
+                + " the machines' clocks; if they are right, "
+                + (behind && clock.pulls() ? "wait for clicks to pull it forward, or " : "")
+                + "run: clickledger clock --confirm TIME";
     }
 
     private String heldBackBy(CountReads.Status ledger) {

@@ -4,6 +4,7 @@ import clickledger.cluster.host.HostReport;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.ledger.CountReads;
@@ -34,11 +35,13 @@ public record Survey(Progress progress, Details details) {
      * How far the cluster has got.
      *
      * @param nowMs the cluster time; this node's own, if the clock is real and the control shard didn't answer
+     * @param clock this node's; null on a manual clock
      */
     public record Progress(
             ClusterSpec spec,
             List<NodeView> nodes,
             @Nullable Long nowMs,
+            @Nullable ClockStatus clock,
             @Nullable PeriodStatus nextSeal,
             Map<ShardId, CountReads.Status> ledgers) {}
 
@@ -62,12 +65,14 @@ public record Survey(Progress progress, Details details) {
         var nextSeal = ifAnswered(seals.oldestUnsealed(TIMEOUT_MS));
         var ledgers = fromEach(
                 node.spec().shards(ShardId.Kind.LEDGER), shard -> ask(node, shard, new CountReads.ReadStatus()));
-        return CompletableFuture.allOf(time, nextSeal, ledgers).thenApply(_ -> {
-            Long ownMs = node.spec().manualClock() ? null : System.currentTimeMillis();
+        var clock = ifAnswered(node.shards().callNode(node.self(), new ClockStatus.Read(), TIMEOUT_MS));
+        return CompletableFuture.allOf(time, nextSeal, ledgers, clock).thenApply(_ -> {
+            ClockStatus own = node.spec().manualClock() ? null : clock.join().orElse(null);
             return new Progress(
                     node.spec(),
                     node.nodes().get(),
-                    time.join().orElse(ownMs),
+                    time.join().orElse(own == null ? null : own.nowMs()),
+                    own,
                     nextSeal.join().orElse(null),
                     ledgers.join());
         });

@@ -3,6 +3,7 @@ package clickledger.server.admin.metrics;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.ledger.CountReads;
@@ -46,6 +47,11 @@ final class ClusterMetrics {
         asked.add(node.shards()
                 .callNode(node.self(), new HostReport.Read(), TIMEOUT_MS)
                 .thenAccept(metrics::host));
+        if (!node.spec().manualClock()) {
+            asked.add(node.shards()
+                    .callNode(node.self(), new ClockStatus.Read(), TIMEOUT_MS)
+                    .thenAccept(metrics::clock));
+        }
         node.spec().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> metrics.samples);
@@ -72,6 +78,14 @@ final class ClusterMetrics {
         if (!node.spec().manualClock()) {
             samples.gauge("clock_agrees", "Whether it is within 2 s of most nodes'.", none, flag(host.clockAgrees()));
         }
+    }
+
+    private void clock(ClockStatus clock) {
+        samples.gauge(
+                "clock_lag_seconds",
+                "How far the cluster time is behind most machines' clocks; negative if it is ahead.",
+                Labels.EMPTY,
+                seconds(clock.lagMs()));
     }
 
     private void group(ShardId id, ShardView view) {

@@ -51,6 +51,8 @@ class RolesTest {
             GET /v1/status: ingest advertiser fraud finance operator
             GET /v1/whoami: ingest advertiser fraud finance operator
             POST /v1/clock: operator
+            GET /v1/clock: operator
+            POST /v1/clock/confirm: operator
             GET /v1/health: operator
             GET /v1/periods/{period}/seal: finance operator
             GET /v1/periods/{period}/conflicts: fraud finance operator

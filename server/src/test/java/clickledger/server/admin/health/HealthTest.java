@@ -61,7 +61,7 @@ class HealthTest {
     }
 
     private Health health() {
-        Survey.Progress progress = new Survey.Progress(SPEC, nodes, NOW_MS, nextSeal, ledgers);
+        Survey.Progress progress = new Survey.Progress(SPEC, nodes, NOW_MS, null, nextSeal, ledgers);
         return Health.of(new Survey(progress, new Survey.Details(replicas, clicks, hosts, gateways)), 1);
     }
 

@@ -1,0 +1,41 @@
+package clickledger.cluster.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.backup.Pruning.Taken;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PruningTest {
+    private static final long DAY_MS = 86_400_000;
+
+    private List<Taken> snapshots = new ArrayList<>();
+
+    private void backUp(long day, long leaptDays) {
+        snapshots.add(new Taken((day + leaptDays) * DAY_MS, leaptDays * DAY_MS));
+        List<Taken> all = snapshots;
+        snapshots = new ArrayList<>(IntStream.range(0, all.size())
+                .filter(index -> Pruning.keeps(all, index, 2))
+                .mapToObj(all::get)
+                .toList());
+    }
+
+    private List<Long> keptDays() {
+        return snapshots.stream().map(taken -> taken.runMs() / DAY_MS).toList();
+    }
+
+    @Test
+    void theLastSnapshotBeforeEachLeapStaysForThirtyDaysThatNoLeapShortens() {
+        IntStream.rangeClosed(1, 5).forEach(day -> backUp(day, 0));
+        assertThat(keptDays()).containsExactly(4L, 5L);
+
+        IntStream.rangeClosed(6, 10).forEach(day -> backUp(day, 3));
+        IntStream.rangeClosed(11, 34).forEach(day -> backUp(day, 400));
+        assertThat(keptDays()).containsExactly(5L, 10L, 33L, 34L);
+
+        backUp(35, 400);
+        assertThat(keptDays()).containsExactly(10L, 34L, 35L);
+    }
+}

@@ -1,0 +1,90 @@
+package clickledger.core.clicks;
+
+import clickledger.core.io.ByteWriter;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps from the {@link Leader} what is too far ahead of a cluster time that lags, but not of the wall clock. It may well
+ * be right, so it must not be rejected for good, and is sent again until the lag has ended.
+ */
+record EarlyWrites(ReplicaContext context, ClickMachine machine, Leader leader) {
+    CompletableFuture<Stored> store(StoreAttempts request) {
+        if (!followsWallClock()) {
+            return leader.store(request);
+        }
+        context.offered(new AttemptRows(request.rows()));
+        long lagMs = context.clockLagMs();
+        if (lagMs == 0) {
+            return leader.store(request);
+        }
+        LongPredicate isEarly = earlyTest(lagMs);
+        return isEarly == null ? clockIsWrong() : storeTimely(request, isEarly);
+    }
+
+    /** A verdict would stop waiting for its click when the cluster time leaps. Its request is refused whole. */
+    CompletableFuture<Stored> store(StoreVerdicts request) {
+        long lagMs = followsWallClock() ? context.clockLagMs() : 0;
+        if (lagMs == 0) {
+            return leader.store(request);
+        }
+        LongPredicate isEarly = earlyTest(lagMs);
+        if (isEarly == null) {
+            return clockIsWrong();
+        }
+        return request.verdicts().stream()
+                        .anyMatch(verdict -> verdict.eventTimeMs() != null && isEarly.test(verdict.eventTimeMs()))
+                ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, Stored.WHY_EARLY))
+                : leader.store(request);
+    }
+
+    private boolean followsWallClock() {
+        return leader.isLeading() && !context.spec().manualClock();
+    }
+
+    /** Null if this node's clocks can't be trusted. */
+    private @Nullable LongPredicate earlyTest(long lagMs) {
+        long nowMs = context.trustedNowMs().orElse(Long.MIN_VALUE);
+        if (nowMs == Long.MIN_VALUE) {
+            return null;
+        }
+        long validThroughMs = Math.max(nowMs, machine.stampMs()) + ClickRules.MAX_AHEAD_MS;
+        return timeMs -> timeMs > validThroughMs && timeMs <= nowMs + lagMs + ClickRules.MAX_AHEAD_MS;
+    }
+
+    private CompletableFuture<Stored> storeTimely(StoreAttempts request, LongPredicate isEarly) {
+        ByteWriter rows = new ByteWriter(request.rows().length);
+        BitSet timely = new BitSet();
+        AttemptRows row = new AttemptRows(request.rows());
+        for (int item = 0; row.next(); item++) {
+            if (!isEarly.test(row.eventTimeMs())) {
+                timely.set(item);
+                rows.write(row.array(), row.start(), row.end() - row.start());
+            }
+        }
+        CompletableFuture<Stored> rest = timely.isEmpty()
+                ? CompletableFuture.completedFuture(new Stored(machine.stampMs(), new byte[0]))
+                : leader.store(new StoreAttempts(rows.toArray(), timely.cardinality()));
+        return rest.thenApply(stored -> {
+            byte[] statuses = new byte[request.count()];
+            Arrays.fill(statuses, ItemStatus.EARLY.code());
+            int next = 0;
+            for (int item = timely.nextSetBit(0); item >= 0; item = timely.nextSetBit(item + 1)) {
+                statuses[item] = stored.statuses()[next++];
+            }
+            return new Stored(stored.stampMs(), statuses);
+        });
+    }
+
+    private CompletableFuture<Stored> clockIsWrong() {
+        return CompletableFuture.failedFuture(new Refusal(Refusal.Code.NOT_LEADER, Proposer.whyNoStamp(context)));
+    }
+}

@@ -1,0 +1,154 @@
+package clickledger.time;
+
+import static clickledger.contract.ManualCluster.eventually;
+import static clickledger.support.Command.clickledger;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cli.local.LocalCluster;
+import clickledger.client.ClickLedgerClient;
+import clickledger.server.node.Node;
+import clickledger.support.Command;
+import clickledger.support.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Real nodes on the real clock, whose wall clocks all leap at once. */
+class ClockLeapTest {
+    private static final Duration LEAP = Duration.ofDays(3);
+
+    @TempDir
+    Path folder;
+
+    private volatile Duration shift = Duration.ZERO;
+    private ClickLedgerClient client;
+
+    @Test
+    void nothingFollowsALeapUntilAnOperatorConfirmsItAndTheLastBackupBeforeItStays() throws IOException {
+        try (EmbeddedCluster cluster = start(true)) {
+            String today = LocalDate.now(ZoneOffset.UTC).toString();
+            awaitAnswer(Instant.now(), "accepted");
+
+            shift = LEAP;
+            assertTheLeapIsNotFollowed(today);
+            restart(cluster, LEAP);
+            assertTheLeapIsNotFollowed(today);
+
+            shift = Duration.ZERO;
+            awaitAnswer(Instant.now().plus(LEAP), "in_future");
+            awaitAnswer(Instant.now(), "accepted");
+            backUp();
+
+            shift = LEAP;
+            assertTheLeapIsNotFollowed(today);
+            assertThat(run("clock").out()).contains("--confirm");
+            assertThat(run("clock", "--confirm", Instant.now().toString()).err())
+                    .contains("over 5 min");
+            run("clock", "--confirm", Instant.now().plus(LEAP).toString()).succeeded();
+            eventually().until(() -> state(today).equals("sealed"));
+            awaitAnswer(Instant.now().plus(LEAP), "accepted");
+
+            backUp();
+            backUp();
+            assertThat(folder.resolve("backups/000001.snapshot")).exists();
+            assertThat(folder.resolve("backups/000002.snapshot")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aLocalClusterTakesItsFirstClickAfterANightsStop() throws IOException {
+        try (EmbeddedCluster cluster = start(false)) {
+            awaitAnswer(Instant.now(), "accepted");
+            restart(cluster, Duration.ofHours(9));
+            eventually().until(() -> run("status").err().contains("behind the machines' clocks"));
+
+            assertThat(eventually().until(() -> send(Instant.now().plus(shift)), ClockLeapTest::isFromALeader))
+                    .isEqualTo("accepted");
+            run("status", "--wait").succeeded();
+        }
+    }
+
+    private EmbeddedCluster start(boolean asOnSeparateMachines) throws IOException {
+        EmbeddedCluster cluster = new EmbeddedCluster(
+                folder.resolve("cluster"),
+                new LocalCluster.Shape(3, null, Map.of("shards", "1"), asOnSeparateMachines),
+                new Node.Environment(() -> Instant.now().plus(shift), Node.Environment.REAL.replicas()));
+        client = cluster.client();
+        return cluster;
+    }
+
+    private void restart(EmbeddedCluster cluster, Duration newShift) throws IOException {
+        for (int node = 1; node <= 3; node++) {
+            cluster.stop(node);
+        }
+        shift = newShift;
+        for (int node = 1; node <= 3; node++) {
+            cluster.start(node);
+        }
+    }
+
+    private void assertTheLeapIsNotFollowed(String today) {
+        awaitAnswer(Instant.now().plus(LEAP), "clickledger clock");
+        awaitAnswer(Instant.now(), "accepted");
+        assertThat(Instant.parse(client.get("/v1/status").get("now").asString()))
+                .isBefore(Instant.now().plusSeconds(5));
+        assertThat(state(today)).isEqualTo("open");
+        Command status = run("status");
+        assertThat(status.exitCode()).isOne();
+        assertThat(status.out()).contains("behind the machines' clocks", "clickledger clock --confirm");
+        assertThat(new String(client.request("GET", "/metrics", null).body(), StandardCharsets.UTF_8))
+                .containsPattern("clickledger_clock_lag_seconds 259\\d{3}");
+    }
+
+    private String state(String period) {
+        return client.get("/v1/periods/" + period).get("state").asString();
+    }
+
+    /** No answer on the way may be {@code too_old}. */
+    private void awaitAnswer(Instant eventTime, String expected) {
+        eventually().until(() -> {
+            String answer = send(eventTime);
+            assertThat(answer).doesNotContain("too_old");
+            return answer.contains(expected);
+        });
+    }
+
+    private static boolean isFromALeader(String answer) {
+        return !answer.contains("retry") || answer.contains("clickledger clock");
+    }
+
+    /** Gives the click's result, or else "accepted". */
+    private String send(Instant eventTime) {
+        Map<String, Object> click = Map.of(
+                "click_id", UUID.randomUUID().toString(),
+                "advertiser_id", 1,
+                "ad_id", 1,
+                "event_time", eventTime.toString(),
+                "cost_micros", 1);
+        JsonNode answer = JsonMapper.shared()
+                .readTree(client.request("POST", "/v1/clicks", List.of(click)).body());
+        return answer.path("accepted").asInt(0) == 1
+                ? "accepted"
+                : answer.path("results").toString();
+    }
+
+    private void backUp() {
+        clickledger("backup --keep 1 --dir", folder.resolve("cluster"), "--out", folder.resolve("backups"))
+                .succeeded();
+    }
+
+    private Command run(String... arguments) {
+        return Command.run(folder.resolve("cluster"), arguments);
+    }
+}
