@@ -1,0 +1,144 @@
+package clickledger.cluster.disks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.disks.Rig.Node;
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.raft.Base;
+import clickledger.raft.MemberId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FoundingTest {
+    private final Rig rig = new Rig(1);
+    private final Node a = rig.a;
+    private final Node b = rig.b;
+    private final Node c = rig.c;
+
+    @Test
+    void theFirstDisksAreTheVotersAndAMajorityOfThemFoundsNothing() {
+        a.start();
+        b.start();
+        rig.runFor(5000);
+        assertThat(a.identity.shards()).isNotDone();
+        assertThat(b.identity.shards()).isNotDone();
+
+        c.start();
+
+        assertAllFounded(rig);
+    }
+
+    /** With ids derived from the cluster's, the disks of the two foundings would take each other for one group. */
+    @Test
+    void aSecondFoundingFromFreshFoldersHasOtherVoters() {
+        rig.nodes.forEach(Node::start);
+        List<MemberId> first = a.open().stored.base().voters().all();
+        for (Node node : rig.nodes) {
+            node.data.empty();
+            node.config.empty();
+            node.start();
+        }
+
+        assertAllFounded(rig);
+        assertThat(a.stored.base().voters().all()).doesNotContainAnyElementsOf(first);
+    }
+
+    /** If being blank now were enough, a second disk of B would found with C while the first has a majority with A. */
+    @Test
+    void aSecondDiskFoundsNothingThoughItsFellowIsStillBlank() {
+        rig.cut(c, a);
+        rig.cut(c, b);
+        rig.nodes.forEach(Node::start);
+        rig.runFor(1000);
+        b.data.empty();
+
+        assertThat(b.start().open().stored.base()).isEqualTo(Base.EMPTY);
+    }
+
+    /** Each of A and B hears first of another machine of C. */
+    @Test
+    void nodesThatRecordedDifferentFirstDisksFoundNothing() {
+        a.start();
+        c.start();
+        rig.runFor(500);
+        c.data.empty();
+        c.config.empty();
+        a.kill();
+        c.start();
+        b.start();
+        rig.runFor(500);
+
+        a.start();
+        rig.runFor(10_000);
+
+        assertThat(rig.nodes).allMatch(node -> node.data.paths(".*/log/.*").isEmpty());
+    }
+
+    @Test
+    void aFreshMachineJoinsOnTheWordOfOneNodeAndPassesItOn() {
+        rig.nodes.forEach(Node::start);
+        assertAllFounded(rig);
+        c.kill();
+        for (Node node : List.of(b, a)) {
+            node.data.empty();
+            node.config.empty();
+
+            assertThat(rig.await(node.start().identity.shards())).isEmpty();
+            assertThat(node.open().stored.base()).isEqualTo(Base.EMPTY);
+        }
+    }
+
+    /** A has heard both others agree. Without its word B would wait for a machine that is gone. */
+    @Test
+    void aFounderTakesTheWordOfOneThatHasFounded() {
+        b.start();
+        c.start();
+        rig.runFor(500);
+        rig.cut(b, c);
+        rig.cut(c, b);
+        a.start();
+        List<MemberId> voters = a.open().stored.base().voters().all();
+        c.kill();
+
+        assertThat(b.open().stored.base().voters().all()).isEqualTo(voters).contains(b.self());
+    }
+
+    @Test
+    void aFirstDiskThatGoesBackToBlankIsAnOldCopyLikeAnyOther() {
+        SimulatedDisk blank = b.start().data.copy();
+        a.start();
+        c.start();
+        MemberId founder = b.open().append().self();
+        rig.isolate(b);
+        b.data.putBack(blank);
+
+        assertThat(b.restart()).isNotEqualTo(founder);
+    }
+
+    @Test
+    void foundingOutlivesAPowerCutAtAnyStep() {
+        for (boolean onData : List.of(true, false)) {
+            for (int step = 1; step <= 16; step++) {
+                Rig each = new Rig(step);
+                (onData ? each.b.data : each.b.config).cutPowerAtStep(step);
+                each.nodes.forEach(Node::start);
+                each.runFor(1000);
+                each.b.cutPower();
+                each.b.start();
+
+                assertAllFounded(each);
+            }
+        }
+    }
+
+    private static void assertAllFounded(Rig rig) {
+        for (Node node : rig.nodes) {
+            assertThat(rig.await(node.identity.shards())).hasSize(3);
+            node.open();
+        }
+        List<MemberId> voters = rig.a.settings().definition().placement().nodes(Rig.SHARD).stream()
+                .map(node -> rig.nodes.get(node - 1).self())
+                .toList();
+        assertThat(rig.nodes).allMatch(node -> node.stored.base().equals(Base.founding(voters)));
+    }
+}

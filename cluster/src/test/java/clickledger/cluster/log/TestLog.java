@@ -1,0 +1,99 @@
+package clickledger.cluster.log;
+
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.ManualLoop;
+import clickledger.raft.Base;
+import clickledger.raft.Entry;
+import clickledger.raft.MemberId;
+import clickledger.raft.Stored;
+import clickledger.raft.Write;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+
+/** One run of a log, with no other node. */
+final class TestLog implements PhysicalLog.Witnesses {
+    static final MemberId SELF = new MemberId(1, 0x11);
+    static final MemberId OTHER = new MemberId(2, 0x22);
+    static final Base FOUNDING = Base.founding(List.of(SELF, OTHER));
+
+    final ManualLoop loop = new ManualLoop();
+    final PhysicalLog log;
+    final Stored stored;
+    Mark mark = Mark.NONE;
+    long writes;
+    long synced;
+    Throwable failure;
+
+    TestLog(Disk disk, Base checkpoint, long run, int segmentBytes) throws IOException {
+        LogFolder folder = new LogFolder(disk, "log");
+        if (!folder.exists()) {
+            folder.create(SELF, FOUNDING);
+        }
+        RecoveredLog recovered = folder.recover(checkpoint);
+        recovered.sync();
+        log = new PhysicalLog(recovered, run, loop, this, segmentBytes);
+        stored = log.takeStored();
+        log.start(count -> synced = count, cause -> failure = cause);
+    }
+
+    static Entry command(long term, int sizeBytes) {
+        byte[] bytes = new byte[sizeBytes];
+        for (int i = 0; i < sizeBytes; i++) {
+            bytes[i] = (byte) (1 + (term + sizeBytes + i) % 251);
+        }
+        return new Entry.Command(term, new LogPayload(bytes));
+    }
+
+    /** What a test compares, since payloads are known by their identity. */
+    static String describe(Stored stored) {
+        return stored.ballot() + " " + stored.base() + " "
+                + stored.entries().stream().map(TestLog::describe).toList();
+    }
+
+    static String describe(Entry entry) {
+        try {
+            return entry instanceof Entry.Command(long term, LogPayload payload)
+                    ? term + ":" + payload.sizeBytes() + ":" + Arrays.hashCode(payload.load())
+                    : entry.toString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void write(Write write) {
+        writes++;
+        log.write(write);
+    }
+
+    /** Writes, and waits until that is durable or has failed. */
+    void store(Write... batch) {
+        Arrays.stream(batch).forEach(this::write);
+        loop.runUntil(() -> synced == writes || failure != null);
+    }
+
+    void append(long index, Entry... entries) {
+        store(new Write.Entries(index, List.of(entries)));
+    }
+
+    void close() {
+        loop.await(log.close());
+    }
+
+    @Override
+    public void mark(Mark next) {
+        mark = next;
+    }
+
+    @Override
+    public boolean isVouchedForBy(int node) {
+        return true;
+    }
+
+    @Override
+    public void disown() {}
+
+    @Override
+    public void closed() {}
+}
