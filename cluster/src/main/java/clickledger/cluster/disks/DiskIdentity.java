@@ -64,7 +64,7 @@ public final class DiskIdentity {
         segmentBytes =
                 Math.clamp(config.settings().get(Setting.LOG_KEEP) / 4, MIN_SEGMENT_BYTES, LogFolder.SEGMENT_BYTES);
         loop = machine.loop();
-        label = readOrCreateLabel(config, machine);
+        label = DiskLabel.readOrCreate(config, machine.data(), randomId(machine));
         marks = new MarkFile(machine.config(), MarkFile.OWN);
         peerMarks = new MarkFile(machine.config(), MarkFile.PEERS);
         founding = new Founding(
@@ -243,20 +243,5 @@ public final class DiskIdentity {
     private static Done warn(String action, Throwable failure) {
         LOG.warn("cannot {}: {}", action, Refusal.unwrap(failure).toString());
         return Done.DONE;
-    }
-
-    /** A disk that has lost only its label must not found a shard for the second time. */
-    private static DiskLabel readOrCreateLabel(NodeConfig config, Machine machine) throws IOException {
-        Optional<DiskLabel> found = DiskLabel.read(machine.data());
-        if (found.isPresent()) {
-            found.get().check(config, machine.data());
-            return found.get();
-        }
-        boolean used = machine.data().exists(DiskLabel.FILE)
-                || config.spec().allShards().stream()
-                        .anyMatch(shard -> machine.data().exists(shard + "/log"));
-        DiskLabel fresh = new DiskLabel(config.spec().clusterId(), config.nodeId(), randomId(machine), !used);
-        fresh.write(machine.data());
-        return fresh;
     }
 }

@@ -4,8 +4,10 @@ import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
+import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Says whose a data folder is.
@@ -17,6 +19,8 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
 
     /** It stands for the layout of the whole folder. */
     private static final int VERSION = 2;
+
+    private static final Pattern REPLICA_ENTRY = Pattern.compile("(files|checkpoint|copying|log)(\\.[a-z]+)?");
 
     public static Optional<DiskLabel> read(Disk data) throws IOException {
         return SmallFile.readUnlessDamaged(data, FILE, VERSION, DiskLabel.class);
@@ -33,6 +37,35 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
             throw new ConfigException(data.describe("") + " holds the data of node " + node + " of cluster " + clusterId
                     + ", but this is node " + config.nodeId() + " of cluster " + ownClusterId
                     + "; name another data.dir, or empty this one");
+        }
+    }
+
+    static DiskLabel readOrCreate(NodeConfig config, Disk data, long newDiskId) throws IOException {
+        Optional<DiskLabel> found = read(data);
+        if (found.isPresent()) {
+            found.get().check(config, data);
+            return found.get();
+        }
+        // A disk that has lost only its label must not found a shard for the second time.
+        boolean used = data.exists(FILE);
+        if (!used) {
+            for (ShardId shard : config.spec().allShards()) {
+                refuseForeignFiles(data, shard);
+                used |= data.exists(shard + "/log");
+            }
+        }
+        DiskLabel fresh = new DiskLabel(config.spec().clusterId(), config.nodeId(), newDiskId, !used);
+        fresh.write(data);
+        return fresh;
+    }
+
+    /** A backup and an export have folders of the same names, in which a node would delete. */
+    private static void refuseForeignFiles(Disk data, ShardId shard) throws IOException {
+        for (String name : data.list(shard.toString())) {
+            if (!REPLICA_ENTRY.matcher(name).matches()) {
+                throw new ConfigException(data.describe(shard + "/" + name)
+                        + " is not a node's, so the folder may be a backup or an export; name another data.dir");
+            }
         }
     }
 

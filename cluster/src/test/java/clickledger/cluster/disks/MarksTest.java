@@ -35,7 +35,7 @@ class MarksTest {
             node.start();
         }
         for (Node node : rig.nodes) {
-            assertThat(rig.await(node.identity.shards())).hasSize(3);
+            assertThat(rig.await(node.identity.shards())).containsExactly(SHARD);
             assertThat(node.open().stored.base()).isEqualTo(Base.EMPTY);
             node.write(new Write.Ballot(9, null));
         }
@@ -291,6 +291,17 @@ class MarksTest {
 
         b.config.paths(".*").forEach(b.config::makeUnreadable);
         assertThat(b.restart()).isEqualTo(voter);
+    }
+
+    @Test
+    void aFolderThatHoldsABackupOrAnExportIsRefusedUntouched() throws IOException {
+        b.data.empty();
+        b.data.replace("click-0/attempts-1.parquet", new byte[1]);
+
+        assertThatThrownBy(b::start)
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("click-0/attempts-1.parquet");
+        assertThat(b.data.paths(".*")).hasSize(1);
     }
 
     @Test

@@ -133,7 +133,7 @@ public final class Rig {
         public Stored stored;
         public Throwable failure;
 
-        private Process process;
+        private Life life;
         private long nextIndex;
         private long writes;
         private long synced;
@@ -148,9 +148,9 @@ public final class Rig {
 
         /** Kills it first, if it runs. */
         public Node start() {
-            process = new Process(this);
+            life = new Life(this);
             try {
-                identity = DiskIdentity.open(settings(), process, process, new Directory(definition.founders()));
+                identity = DiskIdentity.open(settings(), life, life, new Directory(definition.founders()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             } catch (SimulatedDisk.PowerCut _) {
@@ -160,11 +160,11 @@ public final class Rig {
         }
 
         void kill() {
-            process = null;
+            life = null;
         }
 
         boolean isUp() {
-            return process != null;
+            return life != null;
         }
 
         void cutPower() {
@@ -224,8 +224,8 @@ public final class Rig {
 
         private void turn() {
             try {
-                if (process != null) {
-                    process.loop.runFor(1);
+                if (life != null) {
+                    life.loop.runFor(1);
                 }
             } catch (SimulatedDisk.PowerCut _) {
                 cutPower();
@@ -234,12 +234,12 @@ public final class Rig {
     }
 
     /** One life of a node. A message takes a millisecond. */
-    private final class Process implements Machine, Transport {
+    private final class Life implements Machine, Transport {
         private final Node node;
         private final ManualLoop loop = new ManualLoop();
         private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new HashMap<>();
 
-        Process(Node node) {
+        Life(Node node) {
             this.node = node;
         }
 
@@ -248,7 +248,7 @@ public final class Rig {
         public <R> CompletableFuture<R> call(int to, Request<R> request, long timeoutMs) {
             CompletableFuture<R> answer = new CompletableFuture<>();
             loop.schedule(timeoutMs, () -> answer.completeExceptionally(new Refusal(Refusal.Code.UNKNOWN, "silence")));
-            Process callee = nodes.get(to - 1).process;
+            Life callee = nodes.get(to - 1).life;
             if (callee != null && !cutLinks.contains(List.of(node.id, to))) {
                 callee.loop.schedule(1, () -> {
                     var _ = callee.handlers
