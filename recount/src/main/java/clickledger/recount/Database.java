@@ -91,9 +91,15 @@ public final class Database implements AutoCloseable {
 
     /** A table of the rows of at least one file, wherever they lie and whatever their folders are called. */
     public static String parquet(Collection<Path> files) {
+        return parquet(files, false);
+    }
+
+    /** With {@code byName} the files may differ in their columns, and one that a file lacks is null there. */
+    static String parquet(Collection<Path> files, boolean byName) {
         return files.stream()
                 .map(Database::pattern)
-                .collect(joining(", ", "read_parquet([", "], hive_partitioning = false)"));
+                .collect(joining(
+                        ", ", "read_parquet([", "], hive_partitioning = false, union_by_name = " + byName + ")"));
     }
 
     /** Gives a name a number, or a piece of SQL. */

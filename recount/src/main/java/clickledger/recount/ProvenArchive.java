@@ -74,7 +74,7 @@ final class ProvenArchive {
                 paths.add(path);
             }
         }
-        return paths.isEmpty() ? kind.noRows() : Database.parquet(paths);
+        return paths.isEmpty() ? kind.noRows() : Database.parquet(paths, kind == Kind.VERDICTS);
     }
 
     /**
@@ -105,13 +105,12 @@ final class ProvenArchive {
     }
 
     private void prove(Database database, List<SegmentFiles> of) {
-        FileContents.defineFunctions(database);
         Map<Long, Contents> held = new HashMap<>();
         for (Kind kind : Kind.values()) {
             List<SegmentFiles> having =
                     of.stream().filter(segment -> segment.file(kind) != null).toList();
             if (!having.isEmpty()) {
-                FileContents.read(database, table(kind, having), shard).forEach((index, found) -> {
+                FileContents.read(database, kind, table(kind, having), shard).forEach((index, found) -> {
                     SegmentFiles segment = having.get(index);
                     requireSound(Objects.requireNonNull(segment.file(kind)), found);
                     provenDigests.merge(segment.firstPosition(), found.digest(), Long::sum);
@@ -134,12 +133,12 @@ final class ProvenArchive {
     }
 
     private static void requireSound(SegmentFiles.File file, FileContents found) {
-        if (file.rowsDigest() != null && file.rowsDigest() != found.digest()) {
-            throw new BrokenArchiveException(file.name(), "doesn't hold the rows that the log had");
-        }
         if (found.strays() > 0) {
             throw new BrokenArchiveException(
                     file.name(), "has " + found.strays() + " rows whose click_id belongs to another shard");
+        }
+        if (file.rowsDigest() != null && file.rowsDigest() != found.digest()) {
+            throw new BrokenArchiveException(file.name(), "doesn't hold the rows that the log had");
         }
     }
 }

@@ -10,12 +10,16 @@ import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.io.Sha256;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -25,12 +29,17 @@ import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
+import clickledger.testkit.MiswritingArchive;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +54,9 @@ class ArchiveProtocolTest {
     private final Set<Integer> cannotFetch = new HashSet<>();
     private final Set<Integer> cannotWrite = new HashSet<>();
     private final List<Integer> writers = new ArrayList<>();
+    private final List<Integer> restarted = new ArrayList<>();
+    private final List<Integer> checkers = new ArrayList<>();
+    private int wrongWrites;
     private boolean eachWriteDiffers;
     private boolean memoryLasts;
     private int clicks;
@@ -179,6 +191,50 @@ class ArchiveProtocolTest {
         assertEveryNodeHoldsExactlyTheListedFiles(34);
     }
 
+    @Test
+    void eachSegmentIsCheckedOnceAndNotByItsWriter() {
+        fill(1);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(1);
+        assertThat(checkers).hasSize(1).doesNotContainAnyElementsOf(writers);
+    }
+
+    @Test
+    void aWrongRowIsCaughtAndItsWriterStartsAgainFromTheLog() {
+        Node first = leader();
+        wrongWrites = 1;
+        fill(1);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(1);
+        assertEveryClickCostsOne();
+        assertThat(restarted).containsExactly(first.id());
+    }
+
+    @Test
+    void theLogIsKeptWhileEveryWriterIsWrong() {
+        wrongWrites = Integer.MAX_VALUE;
+        fill(1);
+        scheduler.runFor(60_000);
+        assertThat(inspector.ask(SHARD, WHOLE).segments()).isEmpty();
+        assertThat(world.group(SHARD).members())
+                .allMatch(member -> member.disk().checkpoint() == null);
+        assertThat(restarted).as("each node at once, and then twice a minute").hasSizeLessThanOrEqualTo(9);
+
+        wrongWrites = 0;
+        assertEveryNodeHoldsExactlyTheListedFiles(1);
+        assertEveryClickCostsOne();
+    }
+
+    private void assertEveryClickCostsOne() {
+        ArchivedSegment listed = inspector.ask(SHARD, WHOLE).segments().getFirst();
+        for (Member member : world.group(SHARD).members()) {
+            ArchivedRows.Reader rows = new ParquetArchive().open(member.disk().files(), listed);
+            assertThat(IntStream.range(0, SEGMENT_ROWS)
+                            .mapToLong(row -> rows.clickAt(row).costMicros()))
+                    .containsOnly(1L);
+        }
+    }
+
     private Node leader() {
         List<Member> members = world.group(SHARD).members();
         scheduler.runUntil(() -> members.stream().anyMatch(Member::believesItLeads), 10_000);
@@ -221,16 +277,22 @@ class ArchiveProtocolTest {
     }
 
     private Replica open(ReplicaContext context, Checkpoint checkpoint) {
-        ArchiveFormat format = Interposer.wrap(ArchiveFormat.class, new ParquetArchive(), "write", (store, write) -> {
+        ArchiveFormat miswriting =
+                new MiswritingArchive(new ParquetArchive(), () -> wrongWrites > 0 && wrongWrites-- > 0);
+        ArchiveFormat checking = Interposer.wrap(ArchiveFormat.class, miswriting, "digest", (store, digest) -> {
+            checkers.add(context.node());
+            return digest.apply(store);
+        });
+        ArchiveFormat format = Interposer.wrap(ArchiveFormat.class, checking, "write", (store, write) -> {
             writers.add(context.node());
             if (cannotWrite.contains(context.node())) {
                 throw new Refusal(Refusal.Code.UNAVAILABLE, "no writing");
             }
-            return eachWriteDiffers ? unrepeatable((FileStore) store) : write.apply(store);
+            return eachWriteDiffers ? unrepeatable((FileStore) store, write) : write.apply(store);
         });
         ReplicaContext flaky = Interposer.wrap(
                 ReplicaContext.class,
-                context,
+                restartingOnStop(context),
                 "fetch",
                 (from, fetch) -> cannotFetch.contains(context.node())
                         ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no copying"))
@@ -241,13 +303,45 @@ class ArchiveProtocolTest {
         return replicas.open(flaky, checkpoint);
     }
 
+    /** The simulation takes a replica that stops itself for a bug. Here it is expected. */
+    private ReplicaContext restartingOnStop(ReplicaContext context) {
+        Loop loop = Interposer.wrap(Loop.class, context.loop(), "orStop", (work, orStop) -> {
+            if (!((CompletableFuture<?>) work).isCompletedExceptionally()) {
+                return orStop.apply(work);
+            }
+            restarted.add(context.node());
+            Node node = world.nodes().get(context.node() - 1);
+            scheduler.after(0, () -> {
+                node.crash();
+                node.start();
+            });
+            return null;
+        });
+        return Interposer.wrap(ReplicaContext.class, context, "loop", (_, _) -> loop);
+    }
+
     /** Segment 0 as a node with another version of the compressor might write it: never the same bytes twice. */
-    private ArchivedSegment unrepeatable(FileStore store) {
-        String hash = "%016x".formatted(writers.size());
+    private ArchivedSegment unrepeatable(FileStore store, Function<Object, Object> write) {
+        FileStore aside = new MemoryFileStore();
+        ArchiveFile plain = ((ArchivedSegment) write.apply(aside)).attempts();
+        byte[] bytes = new byte[(int) plain.ref().sizeBytes()];
+        aside.read(plain.ref().name(), 0, bytes, 0, bytes.length);
+        // Nothing points at what lies just before the footer.
+        int footer = bytes.length
+                - 8
+                - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+        List<byte[]> parts = List.of(
+                Arrays.copyOf(bytes, footer),
+                new byte[writers.size()],
+                Arrays.copyOfRange(bytes, footer, bytes.length));
+        String hash = Sha256.hex(parts);
+        long stampMs = new ParquetArchive()
+                .open(aside, new ArchivedSegment(0, 0, 0, 0, plain, null))
+                .stampAt(0);
         try (FileStore.Sink sink = store.create(ArchiveNames.of("attempts", SHARD, 0, hash))) {
-            sink.write(writers.size());
+            parts.forEach(sink::write);
             ArchiveFile file = new ArchiveFile(sink.finish(), hash, SEGMENT_ROWS, START_MS, START_MS);
-            return new ArchivedSegment(0, 0, START_MS, START_MS, file, null);
+            return new ArchivedSegment(0, 0, stampMs, stampMs, file, null);
         }
     }
 

@@ -1,6 +1,8 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.ClickShardStatus.Counters;
+import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.clicks.archive.LogDigests;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
@@ -48,6 +50,7 @@ final class ClickMachine implements ShardState {
 
     private final IdIndex ids;
     private final VerdictStore verdictStore;
+    private final LogDigests digests;
     private final Consumer<List<DeltaBatch>> onBatch;
     private final Consumer<RawSegment> onSegment;
     private final int maxTicks;
@@ -79,10 +82,12 @@ final class ClickMachine implements ShardState {
             State state,
             IdIndex ids,
             VerdictStore verdictStore,
+            LogDigests digests,
             Consumer<List<DeltaBatch>> onBatch,
             Consumer<RawSegment> onSegment) {
         this.ids = ids;
         this.verdictStore = verdictStore;
+        this.digests = digests;
         this.onBatch = onBatch;
         this.onSegment = onSegment;
         maxTicks = Math.min(MAX_TICKS_BETWEEN_CHECKPOINTS, spec.segmentRows());
@@ -138,6 +143,12 @@ final class ClickMachine implements ShardState {
             findings = lookUp(attempts.get(), writes.verdicts(), Map.of(), stampMs());
         }
         byte[] attemptStatuses = applyAttempts(attempts.get(), findings.repeats());
+        digests.addAttempts(
+                EntryDigest.of(attempts.get()),
+                attempts,
+                position - attemptStatuses.length,
+                attemptStatuses.length,
+                stampMs());
         List<byte[]> verdictStatuses = applyVerdicts(writes.verdicts(), findings.clicks());
         if (writes.tick()) {
             closeBatch();
@@ -232,6 +243,7 @@ final class ClickMachine implements ShardState {
         byte[] codes = new byte[group.size()];
         for (int i = 0; i < codes.length; i++) {
             ids.appendVerdict(group.get(i), stampMs());
+            digests.addVerdict(group.get(i), position, stampMs());
             codes[i] = verdicts.add(group.get(i), stampMs(), takePositions(1), clicks[first + i])
                     .code();
         }

@@ -36,6 +36,7 @@ final class ClickState {
                 saved.machine(),
                 ids,
                 verdicts,
+                archive.digests(),
                 outbox::add,
                 rolled -> archive.rolled(rolled.info()));
         checkpointer = new Checkpointer(context, ids, verdicts, outbox, archive);

@@ -6,6 +6,7 @@ import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.recount.SegmentFiles;
@@ -81,17 +82,18 @@ final class ManifestWindow {
     }
 
     private static SegmentFiles segment(ArchivedSegment listed) {
+        RowsDigest digest = listed.digest();
         return new SegmentFiles(
                 listed.number(),
                 listed.firstPosition(),
                 listed.endPosition(),
                 listed.firstStampMs(),
                 listed.lastStampMs(),
-                file(listed.attempts()),
-                file(listed.verdicts()));
+                file(listed.attempts(), digest == null ? null : digest.attempts()),
+                file(listed.verdicts(), digest == null ? null : digest.verdicts()));
     }
 
-    private static SegmentFiles.@Nullable File file(@Nullable ArchiveFile listed) {
-        return listed == null ? null : new SegmentFiles.File(listed.ref().name(), listed.sha256());
+    private static SegmentFiles.@Nullable File file(@Nullable ArchiveFile listed, @Nullable Long rowsDigest) {
+        return listed == null ? null : new SegmentFiles.File(listed.ref().name(), listed.sha256(), rowsDigest);
     }
 }

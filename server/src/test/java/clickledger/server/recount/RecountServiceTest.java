@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.ledger.Amounts;
@@ -144,6 +145,16 @@ class RecountServiceTest {
     }
 
     @Test
+    void givesNoResultFromAFileWhoseRowsAreNotThoseOfTheLog() {
+        archive("a", 1, START_MS);
+        archive("b", 1, START_MS);
+        ArchivedSegment last = segments.removeLast();
+        segments.add(listed(last, segments.getFirst().digest()));
+        assertThatThrownBy(this::result)
+                .hasMessageContaining(last.attempts().ref().name() + " doesn't hold the rows that the log had");
+    }
+
+    @Test
     void givesNoResultIfTheManifestHasLostItsStart() {
         archive("a", 1, START_MS);
         archive("b", 1, START_MS);
@@ -227,7 +238,19 @@ class RecountServiceTest {
     private void archive(String clickId, long advertiserAndAd, long stampMs) {
         SegmentInfo info = new SegmentInfo(segments.size(), segments.size(), 1, 0, stampMs, stampMs);
         Attempt attempt = new Attempt(clickId, advertiserAndAd, advertiserAndAd, stampMs, MAX_COST, null);
-        segments.add(new ParquetArchive().write(store, SHARD, new OneAttempt(info, attempt), null));
+        ArchivedSegment written = new ParquetArchive().write(store, SHARD, new OneAttempt(info, attempt), null);
+        segments.add(listed(written, new ParquetArchive().digest(store, written)));
+    }
+
+    private static ArchivedSegment listed(ArchivedSegment written, RowsDigest digest) {
+        return new ArchivedSegment(
+                written.number(),
+                written.firstPosition(),
+                written.firstStampMs(),
+                written.lastStampMs(),
+                written.attempts(),
+                null,
+                digest);
     }
 
     private record OneAttempt(SegmentInfo info, Attempt attempt) implements RawSegment {

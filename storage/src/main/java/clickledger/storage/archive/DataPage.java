@@ -1,7 +1,5 @@
 package clickledger.storage.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.apache.parquet.bytes.ByteBufferInputStream;
@@ -12,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One page of one column. Rows are numbered within the file, and are cheapest to read in rising order. */
 final class DataPage {
+    /** Makes something of a text's bytes, where they lie. */
+    interface Text<T> {
+        T of(byte[] utf8, int offset, int length);
+    }
+
     private static final int NULL = -1;
 
     private final byte[] bytes;
@@ -64,15 +67,15 @@ final class DataPage {
         return numbers.advanceTo(valueOf(row));
     }
 
-    String text(int row) {
+    <T> T text(int row, Text<T> as) {
         int value = valueOf(row);
         if (dictionary != null) {
-            return dictionary.text(value);
+            return dictionary.text(value, as);
         }
         if (textBounds == null) {
             textBounds = readTextBounds();
         }
-        return new String(bytes, textBounds[value], textBounds[value + 1] - textBounds[value], UTF_8);
+        return as.of(bytes, textBounds[value], textBounds[value + 1] - textBounds[value]);
     }
 
     private int valueOf(int row) {

@@ -1,7 +1,5 @@
 package clickledger.storage.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -21,8 +19,8 @@ final class Dictionary {
         }
     }
 
-    String text(int entry) {
+    <T> T text(int entry, DataPage.Text<T> as) {
         int start = starts.getInt(entry) + Integer.BYTES;
-        return new String(bytes, start, starts.getInt(entry + 1) - start, UTF_8);
+        return as.of(bytes, start, starts.getInt(entry + 1) - start);
     }
 }

@@ -2,6 +2,7 @@ package clickledger.storage.archive;
 
 import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
@@ -45,6 +46,13 @@ public final class ParquetArchive implements ArchiveFormat {
     @Override
     public ArchivedRows.Reader open(FileStore store, ArchivedSegment segment) {
         return new SegmentReader(store, segment, cache);
+    }
+
+    @Override
+    public RowsDigest digest(FileStore store, ArchivedSegment segment) {
+        return new RowsDigest(
+                FileDigest.of(store, segment.attempts(), AttemptTable.SCHEMA, cache),
+                FileDigest.of(store, segment.verdicts(), VerdictTable.SCHEMA, cache));
     }
 
     private static final class Splitter implements RawSegment.Visitor {

@@ -1,6 +1,9 @@
 package clickledger.storage.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import java.util.List;
@@ -52,7 +55,19 @@ final class ParquetReader {
     }
 
     String text(int column, int row) {
-        return page(column, row).text(row);
+        return page(column, row).text(row, (utf8, offset, length) -> new String(utf8, offset, length, UTF_8));
+    }
+
+    /** Fills the array with the values from a row on, a text as its {@link RowsDigest#code}. The rows lie in one page. */
+    void read(int column, int firstRow, int rows, long[] values, boolean[] nulls) {
+        DataPage page = page(column, firstRow);
+        boolean isText = schema.get(column).isText();
+        for (int i = 0; i < rows; i++) {
+            nulls[i] = page.isNull(firstRow + i);
+            if (!nulls[i]) {
+                values[i] = isText ? page.<Long>text(firstRow + i, RowsDigest::code) : page.integer(firstRow + i);
+            }
+        }
     }
 
     @Nullable

@@ -1,9 +1,11 @@
 package clickledger.storage.archive;
 
 import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.replica.ShardId;
 import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
@@ -21,12 +23,19 @@ final class ArchiveBenchmark {
     public static void main(String[] args) {
         SplittableRandom random = new SplittableRandom(1);
         SampleSegment rows = traffic(random);
+        byte[] packed = AttemptRows.pack(
+                rows.attempts.stream().map(ArchivedRows.Row::attempt).toList());
         ParquetArchive format = new ParquetArchive();
         for (int round = 0; round < 8; round++) {
             MemoryFileStore store = new MemoryFileStore();
             long start = cpuNs();
             ArchivedSegment segment = format.write(store, ShardId.click(0), rows, null);
             long writeNs = cpuNs() - start;
+            format.digest(store, segment);
+            long checkNs = cpuNs() - start - writeNs;
+            EntryDigest digest = EntryDigest.of(new AttemptRows(packed));
+            long digestNs = cpuNs() - start - writeNs - checkNs;
+            System.out.printf("digest %d ns (%x), check %d ns, ", digestNs / ROWS, digest.sum(), checkNs / ROWS);
             System.out.printf(
                     "write %d ns and %.1f bytes a row; an id %.1f us, a click %.1f us, a row of an unopened file %.0f us%n",
                     writeNs / ROWS,

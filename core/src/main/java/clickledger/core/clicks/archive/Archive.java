@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ public final class Archive {
     private final Owner owner;
     private final Catalog catalog;
     private final LocalCopies copies;
+    private final LogDigests digests;
+    private final SegmentChecks checks;
     private final Backfill backfill;
     private final DayCloser dayCloser;
     private final long listedAtStart;
@@ -51,6 +54,9 @@ public final class Archive {
         catalog = new Catalog(context, state);
         listedAtStart = catalog.listedCount();
         copies = new LocalCopies(context, format, catalog, owner::segment);
+        digests = new LogDigests(catalog.rolledCount(), copies.unsettled());
+        checks = new SegmentChecks(
+                context, format, catalog, copies, digests, context.loop().elapsedMs());
         dayCloser = new DayCloser(context, catalog, copies, this::archivedThroughMs);
         backfill = new Backfill(context, catalog, copies, dayCloser::closeIfDue);
         backfill.wake();
@@ -59,6 +65,7 @@ public final class Archive {
     /** Call it while applying the entry that rolled the segment. */
     public void rolled(SegmentInfo segment) {
         catalog.rolled(segment);
+        digests.roll();
         wakeLister();
     }
 
@@ -68,6 +75,7 @@ public final class Archive {
                 copies.settle(segment);
             }
         }
+        digests.forgetBefore(catalog.listedCount());
         backfill.wake();
         context.loop().execute(dayCloser::closeIfDue);
         wakeLister();
@@ -85,13 +93,20 @@ public final class Archive {
     public CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
             case ReadManifest read -> manifest(read);
-            case WriteSegment(long number) -> writeOnceRolled(number, ROLL_POLLS);
+            case WriteSegment(long number) -> onceRolled(number, ROLL_POLLS, () -> copies.write(number));
+            case CheckSegment(ArchivedSegment segment) ->
+                onceRolled(segment.number(), ROLL_POLLS, () -> checks.check(segment));
             case CopySegment(ArchivedSegment segment, int fromNode) -> copies.copy(segment, fromNode);
             default ->
                 refuse(
                         Refusal.Code.INVALID,
                         "doesn't know the request " + request.getClass().getName());
         };
+    }
+
+    /** Tell it of every row that an entry stores. */
+    public LogDigests digests() {
+        return digests;
     }
 
     public ArchivedRows rows() {
@@ -163,19 +178,20 @@ public final class Archive {
     }
 
     /** A follower learns of the roll a little after the leader, who may ask it at once. */
-    private CompletableFuture<ArchivedSegment> writeOnceRolled(long number, int pollsLeft) {
+    private CompletableFuture<ArchivedSegment> onceRolled(
+            long number, int pollsLeft, Supplier<CompletableFuture<ArchivedSegment>> work) {
         if (number < catalog.listedCount()) {
             return CompletableFuture.failedFuture(copies.listedAlready(number));
         }
         if (number < catalog.rolledCount()) {
-            return copies.write(number);
+            return work.get();
         }
         if (pollsLeft == 0) {
             return refuse(Refusal.Code.UNAVAILABLE, "has not reached segment " + number + " on this replica");
         }
         CompletableFuture<Integer> later = new CompletableFuture<>();
         context.loop().schedule(ROLL_POLL_MS, () -> later.complete(pollsLeft - 1));
-        return later.thenCompose(left -> writeOnceRolled(number, left));
+        return later.thenCompose(left -> onceRolled(number, left, work));
     }
 
     private <T> CompletableFuture<T> refuse(Refusal.Code code, String problem) {

@@ -16,4 +16,11 @@ public interface ArchiveFormat {
     ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed);
 
     ArchivedRows.Reader open(FileStore store, ArchivedSegment segment);
+
+    /**
+     * Decodes every value of the segment's files.
+     *
+     * @throws clickledger.core.io.DamagedFileException if a file is not as the segment describes it
+     */
+    RowsDigest digest(FileStore store, ArchivedSegment segment);
 }

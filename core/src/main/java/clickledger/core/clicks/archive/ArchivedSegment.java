@@ -1,5 +1,6 @@
 package clickledger.core.clicks.archive;
 
+import clickledger.core.clicks.ids.SegmentInfo;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #endPosition} exactly once. A file is absent if it would have no rows.
  *
  * @param lastStampMs the stamp of the last row, inclusive
+ * @param digest of the rows in the log, which the files were found to match; absent before that, and if 0.2.0 listed them
  */
 public record ArchivedSegment(
         long number,
@@ -17,7 +19,19 @@ public record ArchivedSegment(
         long firstStampMs,
         long lastStampMs,
         @Nullable ArchiveFile attempts,
-        @Nullable ArchiveFile verdicts) {
+        @Nullable ArchiveFile verdicts,
+        @Nullable RowsDigest digest) {
+
+    /** As its writer describes it. */
+    public ArchivedSegment(
+            long number,
+            long firstPosition,
+            long firstStampMs,
+            long lastStampMs,
+            @Nullable ArchiveFile attempts,
+            @Nullable ArchiveFile verdicts) {
+        this(number, firstPosition, firstStampMs, lastStampMs, attempts, verdicts, null);
+    }
 
     public List<ArchiveFile> files() {
         return Stream.of(attempts, verdicts).filter(Objects::nonNull).toList();
@@ -26,5 +40,18 @@ public record ArchivedSegment(
     /** The next segment's first position. */
     public long endPosition() {
         return firstPosition + files().stream().mapToLong(ArchiveFile::rows).sum();
+    }
+
+    ArchivedSegment withDigest(RowsDigest matched) {
+        return new ArchivedSegment(number, firstPosition, firstStampMs, lastStampMs, attempts, verdicts, matched);
+    }
+
+    boolean describes(SegmentInfo rolled) {
+        return rolled.equals(
+                new SegmentInfo(number, firstPosition, rows(attempts), rows(verdicts), firstStampMs, lastStampMs));
+    }
+
+    private static int rows(@Nullable ArchiveFile file) {
+        return file == null ? 0 : file.rows();
     }
 }

@@ -63,6 +63,14 @@ final class Catalog {
         return index >= 0 && index < listed.size() ? listed.get((int) index) : null;
     }
 
+    /** One that is rolled and not listed. */
+    SegmentInfo unlisted(long number) {
+        return unlisted.stream()
+                .filter(segment -> segment.number() == number)
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** The stamp of the first row that is rolled and unlisted, or {@code otherwiseMs}. */
     long firstUnlistedStampMs(long otherwiseMs) {
         return unlisted.isEmpty() ? otherwiseMs : unlisted.element().firstStampMs();

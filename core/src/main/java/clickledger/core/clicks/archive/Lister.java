@@ -1,5 +1,6 @@
 package clickledger.core.clicks.archive;
 
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -8,12 +9,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader's part, for one term: has each rolled segment written by one voter and copied by the others, then logs
- * its listing. It remembers nothing that the next leader needs.
+ * The leader's part, for one term: has each rolled segment written by one voter, copied by the others and checked by
+ * one of those, then logs its listing. It remembers nothing that the next leader needs.
  */
 final class Lister {
     private static final Logger LOG = LoggerFactory.getLogger(Lister.class);
@@ -63,7 +65,8 @@ final class Lister {
         long timeoutMs = Math.min(FIRST_TIMEOUT_MS * (tries + 1), LONGEST_TIMEOUT_MS);
         context.shards()
                 .callReplica(writer, context.shard(), new WriteSegment(number), timeoutMs)
-                .thenCompose(segment -> spread(segment, writer, timeoutMs))
+                .thenCompose(segment -> spread(segment, writer, timeoutMs)
+                        .thenCompose(copiers -> check(segment, writer, copiers, timeoutMs)))
                 .whenComplete((segment, failure) -> {
                     if (failure == null) {
                         onMajority.put(number, segment);
@@ -86,9 +89,9 @@ final class Lister {
                 : able.get((able.indexOf(context.node()) + tries) % able.size());
     }
 
-    /** Completes once a majority holds the files, and fails once every voter has answered without one. */
-    private CompletableFuture<ArchivedSegment> spread(ArchivedSegment segment, int writer, long timeoutMs) {
-        CompletableFuture<ArchivedSegment> majority = new CompletableFuture<>();
+    /** Gives the nodes that have copied the files once a majority holds them, and fails once every voter has answered without one. */
+    private CompletableFuture<List<Integer>> spread(ArchivedSegment segment, int writer, long timeoutMs) {
+        CompletableFuture<List<Integer>> majority = new CompletableFuture<>();
         Set<Integer> holders = new HashSet<>();
         List<CompletableFuture<?>> answers = new ArrayList<>();
         for (int node : context.voters()) {
@@ -99,7 +102,9 @@ final class Lister {
                 holders.add(node);
                 List<Integer> voters = context.voters();
                 if (voters.stream().filter(holders::contains).count() > voters.size() / 2) {
-                    majority.complete(segment);
+                    majority.complete(voters.stream()
+                            .filter(voter -> voter != writer && holders.contains(voter))
+                            .toList());
                 }
             }));
         }
@@ -107,6 +112,22 @@ final class Lister {
                 .whenComplete((_, failure) -> majority.completeExceptionally(
                         failure == null ? new IllegalStateException("the voters changed") : failure));
         return majority;
+    }
+
+    /** Only a sole voter checks its own files. But a writer whose files are rejected looks at them too, to mend itself. */
+    private CompletableFuture<ArchivedSegment> check(
+            ArchivedSegment segment, int writer, List<Integer> copiers, long timeoutMs) {
+        IntFunction<CompletableFuture<ArchivedSegment>> ask =
+                node -> context.shards().callReplica(node, context.shard(), new CheckSegment(segment), timeoutMs);
+        if (copiers.isEmpty()) {
+            return ask.apply(writer);
+        }
+        return ask.apply(copiers.getFirst()).exceptionallyCompose(failure -> {
+            CompletableFuture<ArchivedSegment> failed = CompletableFuture.failedFuture(failure);
+            return Refusal.of(failure).code() == Refusal.Code.INVALID
+                    ? ask.apply(writer).thenCompose(_ -> failed)
+                    : failed;
+        });
     }
 
     private void proposeListing() {

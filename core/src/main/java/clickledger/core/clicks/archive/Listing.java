@@ -2,5 +2,5 @@ package clickledger.core.clicks.archive;
 
 import java.util.List;
 
-/** The log entry that adds consecutive segments to the manifest. A majority of the voters holds their files. */
+/** The log entry that adds consecutive segments to the manifest. A majority of the voters holds their files, and one has checked them. */
 public record Listing(List<ArchivedSegment> segments) {}

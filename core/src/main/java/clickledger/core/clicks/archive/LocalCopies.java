@@ -135,6 +135,15 @@ final class LocalCopies implements ArchivedRows {
         });
     }
 
+    boolean wroteItself(ArchivedSegment segment) {
+        return segment.equals(written.get(segment.number()));
+    }
+
+    /** The segments of which this replica has files that no listing has named yet. */
+    Set<Long> unsettled() {
+        return Set.copyOf(looseFiles.keySet());
+    }
+
     /** The listed segments that are not held. */
     NavigableSet<Long> missing() {
         return missing;

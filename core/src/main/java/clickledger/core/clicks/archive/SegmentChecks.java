@@ -1,0 +1,69 @@
+package clickledger.core.clicks.archive;
+
+import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers {@link CheckSegment}, for a replica that was opened at {@code openedMs}. */
+record SegmentChecks(
+        ReplicaContext context,
+        ArchiveFormat format,
+        Catalog catalog,
+        LocalCopies copies,
+        LogDigests digests,
+        long openedMs) {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentChecks.class);
+    private static final long MIN_MS_BETWEEN_RESTARTS = 30_000;
+
+    /** The segment is rolled and not listed. */
+    CompletableFuture<ArchivedSegment> check(ArchivedSegment segment) {
+        SegmentInfo rolled = catalog.unlisted(segment.number());
+        RowsDigest logged = digests.of(segment.number());
+        if (logged == null) {
+            return CompletableFuture.completedFuture(segment);
+        }
+        return context.loop()
+                .background(() -> findFault(segment, rolled, logged))
+                .thenApply(fault -> {
+                    if (fault.isPresent()) {
+                        throw reject(segment, fault.get());
+                    }
+                    return segment.withDigest(logged);
+                });
+    }
+
+    private Optional<String> findFault(ArchivedSegment segment, SegmentInfo rolled, RowsDigest logged) {
+        try {
+            return segment.describes(rolled)
+                            && format.digest(context.files(), segment).equals(logged)
+                    ? Optional.empty()
+                    : Optional.of("its rows are not those of the log");
+        } catch (DamagedFileException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /**
+     * If this replica wrote the files, its rows in memory or the logged digests may be what is wrong, and its lookups use
+     * those rows. Starting again makes both anew from the log.
+     */
+    private Refusal reject(ArchivedSegment segment, String fault) {
+        if (segment.number() < catalog.listedCount()) {
+            return copies.listedAlready(segment.number());
+        }
+        String problem = context.shard() + " on node " + context.node() + " rejects archive segment " + segment.number()
+                + ": " + fault;
+        LOG.error(problem);
+        boolean justRestarted =
+                digests.doubts(segment.number()) && context.loop().elapsedMs() - openedMs < MIN_MS_BETWEEN_RESTARTS;
+        if (copies.wroteItself(segment) && !justRestarted) {
+            context.loop().orStop(CompletableFuture.failedFuture(new IllegalStateException(problem)));
+        }
+        return new Refusal(Refusal.Code.INVALID, problem);
+    }
+}
