@@ -35,7 +35,7 @@ class NinetyDaysTest {
                 schedule.sendThenSkip(SEGMENT_ROWS, DAY_MS / REQUESTS_A_DAY);
             }
             world.scheduler().runFor(3000);
-            checkpointBytes.add(Wire.encode(disk.checkpoint()).length);
+            checkpointBytes.add(Wire.pack(disk.checkpoint()).length);
         }
 
         System.out.println("checkpoint bytes by day: " + checkpointBytes);

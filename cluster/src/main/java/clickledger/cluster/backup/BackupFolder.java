@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.core.backup.Snapshot;
+import clickledger.core.migration.Migration;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.Durable;
 import java.io.Closeable;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
 
 /** The backups of one cluster: numbered snapshots, and a folder for each shard with the files that they share. */
 public record BackupFolder(Path directory) {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final String SUFFIX = ".snapshot";
     private static final String LOCK = "lock";
     private static final Pattern SHARD_FOLDER = Pattern.compile("(click|ledger|control)-\\d+");
@@ -74,6 +75,7 @@ public record BackupFolder(Path directory) {
 
     public Snapshot read(String name) throws IOException {
         return Durable.read(directory.resolve(name + SUFFIX), FORMAT, Snapshot.class)
+                .map(Migration::snapshot)
                 .orElseThrow(() -> new ConfigException(directory + " has no snapshot " + name));
     }
 

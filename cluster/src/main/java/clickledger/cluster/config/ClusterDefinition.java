@@ -1,5 +1,6 @@
 package clickledger.cluster.config;
 
+import clickledger.core.io.Format;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Partitions;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the cluster settings as they were given
  * @param origin where it was restored from, if it was
  */
+@Format("cluster.definition")
 public record ClusterDefinition(
         ClusterSpec spec,
         int replicas,

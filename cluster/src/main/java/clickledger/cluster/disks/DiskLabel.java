@@ -4,6 +4,7 @@ import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
+import clickledger.core.io.Format;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
  *
  * @param blank true until it is settled whether this disk founds the node's replicas
  */
+@Format("disks.label")
 public record DiskLabel(String clusterId, int node, long diskId, boolean blank) {
     public static final String FILE = "disk.label";
 

@@ -2,6 +2,7 @@ package clickledger.cluster.disks;
 
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
+import clickledger.core.io.Format;
 import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  * @param disks by node. A founder's incarnation is its first disk's id.
  * @param agreed whether all founders are known to have recorded this list. No other disk ever founds then.
  */
+@Format("disks.first-disks")
 public record FirstDisks(List<MemberId> disks, boolean agreed) {
     private static final String FILE = "first.disks";
     private static final int VERSION = 1;

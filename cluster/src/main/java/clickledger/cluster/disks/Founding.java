@@ -6,6 +6,7 @@ import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.raft.MemberId;
@@ -47,6 +48,7 @@ final class Founding {
     private boolean closed;
 
     /** It is answered once the answer is durable. */
+    @Format("disks.introduce")
     record Introduce(List<MemberId> ownFirstDisk) implements Request<FirstDisks> {}
 
     /** @param mayBeFirst whether nothing on this machine shows that the node had another disk before */

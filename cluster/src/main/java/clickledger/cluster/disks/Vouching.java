@@ -6,6 +6,7 @@ import clickledger.cluster.log.Runs;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class Vouching {
     private final Map<Integer, Long> nextAskMs = new HashMap<>();
     private final Set<Integer> aboutToAsk = new HashSet<>();
 
+    @Format("disks.attest")
     record Attest(List<Progress> logs) implements Request<Held> {
         @Override
         public Lane lane() {
@@ -46,6 +48,7 @@ final class Vouching {
     record Progress(ShardId shard, long log, Runs runs) {}
 
     /** @param marks one for each log that was attested, in their order */
+    @Format("disks.held")
     record Held(List<Mark> marks) {}
 
     /** @param onHeard runs when {@code peers} has changed */

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.core.io.FileRef;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -20,6 +21,7 @@ final class FileSource {
 
     private final Function<ShardId, @Nullable ReplicaKeeper> keepers;
 
+    @Format("files.read-manifest")
     record ReadManifest(ShardId shard) implements Request<Manifest> {
         @Override
         public Lane lane() {
@@ -27,6 +29,7 @@ final class FileSource {
         }
     }
 
+    @Format("files.read-chunk")
     record ReadChunk(ShardId shard, FileRef file, long offset, int maxBytes) implements Request<Chunk> {
         @Override
         public Lane lane() {
@@ -34,9 +37,11 @@ final class FileSource {
         }
     }
 
+    @Format("files.chunk")
     record Chunk(byte[] bytes) {}
 
     /** Tells a node that a file which it sent failed its checksum. */
+    @Format("files.suspect")
     record Suspect(ShardId shard, String file) implements Request<Done> {}
 
     private FileSource(Function<ShardId, @Nullable ReplicaKeeper> keepers) {

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import java.util.List;
 
@@ -11,6 +12,7 @@ import java.util.List;
  * @param repairedFiles how many damaged files were copied again from another replica while serving
  * @param damagedFiles those that no replica in reach could repair, as {@code shard/name}
  */
+@Format("host.report")
 public record HostReport(
         long diskFreeBytes,
         long diskReserveBytes,
@@ -21,5 +23,6 @@ public record HostReport(
         List<String> damagedFiles) {
 
     /** Asks a node. */
+    @Format("host.read")
     public record Read() implements Request<HostReport> {}
 }

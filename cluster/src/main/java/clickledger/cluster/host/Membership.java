@@ -4,6 +4,7 @@ import clickledger.cluster.identity.PeerId;
 import clickledger.cluster.net.Elapsed;
 import clickledger.cluster.raft.RaftMember;
 import clickledger.cluster.raft.Voters;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -34,8 +35,10 @@ final class Membership {
      *
      * @param newcomer whether this identity has certainly never been a voter
      */
+    @Format("host.ask-to-join")
     record Apply(PeerId peer, boolean newcomer) implements Request<Ruling> {}
 
+    @Format("host.ruling")
     record Ruling(Standing standing) {}
 
     enum Standing {
@@ -46,6 +49,7 @@ final class Membership {
     }
 
     /** Tells a node to start a replica of the shard, which then applies to the leader. */
+    @Format("host.invite")
     record Invite(ShardId shard) implements Request<Done> {}
 
     Membership(HostServices services, ShardId shard, RaftMember member) {

@@ -1,6 +1,7 @@
 package clickledger.cluster.identity;
 
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.Durable;
@@ -26,9 +27,11 @@ final class Witness {
     private long changesSaved;
 
     /** A node's statement of its disk and progress. It is answered with all that the witness knows of that node. */
+    @Format("witness.attest")
     record Attest(long diskId, List<ShardMark> marks) implements Request<Testimony> {}
 
     /** Asks the same as an {@link Attest} with no marks, but the answer need not be on disk, which may be full. */
+    @Format("witness.ask")
     record Ask(long diskId) implements Request<Testimony> {}
 
     record ShardMark(ShardId shard, Mark mark) {}
@@ -37,6 +40,7 @@ final class Witness {
      * @param firstDiskId the disk that the node had when it was first heard
      * @param marks one for each of a shard's latest incarnations, the oldest first
      */
+    @Format("witness.testimony")
     record Testimony(int node, long firstDiskId, List<ShardMark> marks) {
         /** Whether this shows that the replica has been further than {@code onDisk}, or has been replaced. */
         boolean contradicts(ShardId shard, Mark onDisk) {

@@ -3,6 +3,7 @@ package clickledger.cluster.members;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Placement;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Optional;
  *
  * @param lastId the highest node id given out; ids are never used twice
  */
+@Format("roster")
 public record Roster(long version, int replicas, int lastId, List<Seat> seats, List<Target> targets) {
     /** Whether a node is to hold replicas. */
     public enum Duty {

@@ -3,6 +3,7 @@ package clickledger.cluster.members;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Duty;
 import clickledger.cluster.members.Roster.Seat;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ public sealed interface RosterChange extends Request<Roster> {
     Roster applyTo(Roster roster);
 
     /** Changes nothing, and so reads the roster. */
+    @Format("roster.read")
     record Read() implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
@@ -25,6 +27,7 @@ public sealed interface RosterChange extends Request<Roster> {
     }
 
     /** Adds a node under the next id. A node with no zone is a zone of its own. */
+    @Format("roster.add")
     record Add(String peerAddress, String url, @Nullable String zone) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
@@ -44,6 +47,7 @@ public sealed interface RosterChange extends Request<Roster> {
     }
 
     /** Gives a node's place to another machine, which keeps its id and replicas, and its zone unless one is given. */
+    @Format("roster.readdress")
     record Readdress(
             int node,
             String peerAddress,
@@ -64,6 +68,7 @@ public sealed interface RosterChange extends Request<Roster> {
         }
     }
 
+    @Format("roster.assign")
     record Assign(int node, Duty duty) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
@@ -74,6 +79,7 @@ public sealed interface RosterChange extends Request<Roster> {
         }
     }
 
+    @Format("roster.set-replicas")
     record SetReplicas(int replicas) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
@@ -82,6 +88,7 @@ public sealed interface RosterChange extends Request<Roster> {
     }
 
     /** Drops the leaving nodes. Asked only once every shard has reached its target of that version. */
+    @Format("roster.dismiss")
     record Dismiss(long settledVersion) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {

@@ -4,6 +4,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.storage.disk.Durable;
@@ -34,10 +35,13 @@ public final class RosterCopy implements AutoCloseable {
     private volatile Roster roster;
     private int turn;
 
+    @Format("roster.offer")
     record Offer(Roster roster) implements Request<Done> {}
 
+    @Format("roster.ask")
     record Ask(long knownVersion) implements Request<Newer> {}
 
+    @Format("roster.newer")
     record Newer(@Nullable Roster roster) {}
 
     public RosterCopy(NodeConfig config) throws IOException {

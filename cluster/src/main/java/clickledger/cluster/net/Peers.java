@@ -4,6 +4,7 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.time.ClockReading;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.cluster.time.NodeClock;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -59,6 +60,7 @@ public final class Peers {
     public record NodeView(Member member, State state, List<ReplicaReport> replicas) {}
 
     /** Sent to each peer, which answers with its own. */
+    @Format("net.heartbeat")
     record Heartbeat(long bootId, long sequence, ClockReading clock, boolean started, List<ReplicaReport> replicas)
             implements Request<Heartbeat> {
         @Override

@@ -1,5 +1,6 @@
 package clickledger.cluster.net;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -23,6 +24,7 @@ public final class Router implements Shards {
     private volatile @Nullable ReplicaHost host;
 
     /** A request for another node's replica. */
+    @Format("net.to-replica")
     record ToReplica(ShardId shard, Frame.Nested nested) implements Request<Object> {
         Request<?> request() {
             return (Request<?>) nested.message();

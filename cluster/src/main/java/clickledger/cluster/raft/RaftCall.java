@@ -1,5 +1,6 @@
 package clickledger.cluster.raft;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  * @param commitIndex the leader's, which the request itself may have to understate
  * @param resumeIndex if above zero, the leader's log no longer reaches the follower's and can continue only from here
  */
+@Format("ratis.raft-call")
 record RaftCall(ShardId shard, Kind kind, byte[] proto, List<byte[]> data, long commitIndex, long resumeIndex)
         implements Request<RaftCall.Answer> {
     private static final int CATCH_UP_BYTES = 3 << 20;
@@ -29,6 +31,7 @@ record RaftCall(ShardId shard, Kind kind, byte[] proto, List<byte[]> data, long 
     }
 
     /** @param fit whether the follower would make a good leader now */
+    @Format("ratis.answer")
     record Answer(byte[] proto, long syncedIndex, boolean fit, boolean diskLow) {}
 
     static RaftCall ofAppend(

@@ -1,6 +1,7 @@
 package clickledger.cluster.raft;
 
 import clickledger.cluster.net.Transport;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -27,6 +28,7 @@ public final class RaftNetwork implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("raft-heartbeat").daemon().factory());
 
+    @Format("ratis.heartbeats")
     record Heartbeats(List<RaftCall> calls) implements Request<Answers> {
         @Override
         public Lane lane() {
@@ -35,9 +37,11 @@ public final class RaftNetwork implements AutoCloseable {
     }
 
     /** Null for a call that was refused. */
+    @Format("ratis.answers")
     record Answers(List<RaftCall.@Nullable Answer> answers) {}
 
     /** Asks for a member's term and nothing else, which is all that a read needs. */
+    @Format("ratis.read-term")
     record ReadTerm(ShardId shard, long incarnation) implements Request<Term> {
         @Override
         public Lane lane() {
@@ -45,6 +49,7 @@ public final class RaftNetwork implements AutoCloseable {
         }
     }
 
+    @Format("ratis.term")
     record Term(long term) {}
 
     private record Beat(FollowerLink link, RaftCall call) {}

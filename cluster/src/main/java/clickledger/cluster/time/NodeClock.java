@@ -1,6 +1,7 @@
 package clickledger.cluster.time;
 
 import clickledger.cluster.time.ClockReading.State;
+import clickledger.core.io.Format;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
@@ -72,6 +73,7 @@ public final class NodeClock {
             Consumer<Saved> save) {}
 
     /** What outlasts a stop. */
+    @Format("time.node-clock")
     public record Saved(long timeMs, long confirmations, long leaptMs) {}
 
     public NodeClock(Surroundings around, @Nullable Saved saved) {

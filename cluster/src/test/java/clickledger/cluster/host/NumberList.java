@@ -3,6 +3,7 @@ package clickledger.cluster.host;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
@@ -24,12 +25,16 @@ final class NumberList implements Replica {
     private CompletableFuture<Done> saving = CompletableFuture.completedFuture(Done.DONE);
 
     /** Padding makes the log roll and be trimmed. */
+    @Format("test.number-list.add")
     record Add(long number, int paddingBytes) implements Request<Done> {}
 
+    @Format("test.number-list.read")
     record Read(boolean linearizable) implements Request<Numbers> {}
 
+    @Format("test.number-list.numbers")
     record Numbers(List<Long> all, boolean diskLow) {}
 
+    @Format("test.number-list.crash")
     record Crash() implements Request<Done> {}
 
     NumberList(ReplicaContext context, Checkpoint checkpoint) {
@@ -44,7 +49,7 @@ final class NumberList implements Replica {
         recent.add(ByteBuffer.wrap(entry).getLong());
         if (recent.size() == NUMBERS_PER_FILE) {
             try (CheckedFile.Writer writer = new CheckedFile.Writer(context.files(), "numbers-" + files.size())) {
-                writer.write(Wire.encode(new Numbers(recent, false)));
+                writer.write(Wire.pack(new Numbers(recent, false)));
                 FileRef file = writer.finish();
                 String part = "part-" + files.size() + CheckpointPart.SUFFIX;
                 files.add(
@@ -88,7 +93,7 @@ final class NumberList implements Replica {
                         .toList()
                         .getLast();
                 CheckedFile file = new CheckedFile(context.files(), ref);
-                all.addAll(Wire.decode(file.read(0, (int) file.length()), Numbers.class)
+                all.addAll(Wire.unpack(file.read(0, (int) file.length()), Numbers.class)
                         .all());
             }
             all.addAll(unstored);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.identity.Witness.ShardMark;
 import clickledger.cluster.identity.Witness.Testimony;
 import clickledger.cluster.net.Transport;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -18,6 +19,7 @@ class VettingTest implements Transport {
     private final Vetting vetting = new Vetting(this);
     private Handler<Vote, ?> inbox;
 
+    @Format("test.vetting-test.vote")
     record Vote() implements Request<Done> {}
 
     @Test

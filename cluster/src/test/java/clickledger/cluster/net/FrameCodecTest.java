@@ -3,6 +3,7 @@ package clickledger.cluster.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -21,8 +22,10 @@ import org.junit.jupiter.api.Test;
 class FrameCodecTest {
     private final Random random = new Random(1);
 
+    @Format("test.inner")
     record Inner(List<byte[]> pieces, long[] numbers) {}
 
+    @Format("test.outer")
     record Outer(byte[] first, Frame.Nested inner, String last) {}
 
     @Test
@@ -76,7 +79,7 @@ class FrameCodecTest {
     void aHelloLooksAsInTheFirstProtocolSoThatAnyReleaseCanRefuseIt() {
         Hello hello = new Hello(Hello.PROTOCOL, "c", 1, 2);
         byte[] type = Hello.class.getName().getBytes(StandardCharsets.US_ASCII);
-        byte[] cbor = Wire.encode(hello);
+        byte[] cbor = Wire.pack(hello);
         ByteBuffer expected = ByteBuffer.allocate(17 + type.length + cbor.length);
         expected.putInt(expected.capacity() - 4).putInt(0).putLong(0);
         expected.put((byte) type.length).put(type).put(cbor);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.time.NodeClock;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -29,12 +30,16 @@ class RouterTest {
     private final List<Member> members = new ArrayList<>();
     private final List<TestNode> nodes = new ArrayList<>();
 
+    @Format("test.router-test.ask")
     record Ask() implements Request<Answer> {}
 
+    @Format("test.router-test.answer")
     record Answer(int node) {}
 
+    @Format("test.router-test.read-page")
     record ReadPage() implements Request<Page> {}
 
+    @Format("test.router-test.page")
     record Page(List<Answer> rows) {}
 
     @BeforeEach

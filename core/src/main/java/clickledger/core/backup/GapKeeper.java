@@ -1,5 +1,7 @@
 package clickledger.core.backup;
 
+import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
@@ -20,7 +22,9 @@ public final class GapKeeper implements Concern {
     public static final String NAME = "gap";
 
     /** @param earlier the accepted gaps of the clusters that this one descends from */
-    private record Saved(@Nullable Gap gap, @Nullable List<Gap> earlier) {}
+    @Format("gap.checkpoint")
+    private record Saved(
+            @Nullable Gap gap, @Since(1) @Nullable List<Gap> earlier) {}
 
     private final ControlContext control;
     private final LongSupplier nowMs;

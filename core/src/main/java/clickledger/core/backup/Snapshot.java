@@ -1,6 +1,8 @@
 package clickledger.core.backup;
 
 import clickledger.core.clicks.ClickProgress;
+import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.ledger.SourcePosition;
 import clickledger.core.ledger.shard.LedgerReplica;
 import clickledger.core.model.ClusterSpec;
@@ -17,7 +19,11 @@ import java.util.Optional;
  * @param checkpoints in the order of {@link ClusterSpec#allShards}
  * @param leaptMs the sum of all forward leaps of the cluster time, once the checkpoints had been taken
  */
-public record Snapshot(ClusterSpec spec, List<Checkpoint> checkpoints, long leaptMs) {
+@Format("backup.snapshot")
+public record Snapshot(
+        ClusterSpec spec,
+        List<Checkpoint> checkpoints,
+        @Since(1) long leaptMs) {
     public Checkpoint of(ShardId shard) {
         return checkpoints.get(spec.allShards().indexOf(shard));
     }

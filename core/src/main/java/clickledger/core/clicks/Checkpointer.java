@@ -94,8 +94,7 @@ final class Checkpointer {
     private CompletableFuture<?> commit(
             Capture capture, IdCheckpoint savedIds, VerdictStore.Flushed flushed, Outbox.State savedOutbox) {
         ArchiveState archived = capture.archive().join();
-        SavedShard state = new SavedShard(
-                SavedShard.FORMAT, capture.machine(), savedIds.state(), flushed.state(), savedOutbox, archived);
+        SavedShard state = new SavedShard(capture.machine(), savedIds.state(), flushed.state(), savedOutbox, archived);
         List<FileRef> files = Stream.of(savedIds.files(), flushed.files(), savedOutbox.files(), archived.files())
                 .flatMap(List::stream)
                 .toList();

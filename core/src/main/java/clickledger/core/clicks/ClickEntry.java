@@ -37,7 +37,7 @@ record ClickEntry(byte[] bytes) {
     }
 
     static ClickEntry of(Listing listing) {
-        return of(Kind.LISTING, Wire.encode(listing), new ByteWriter(0));
+        return of(Kind.LISTING, Wire.pack(listing), new ByteWriter(0));
     }
 
     static ClickEntry checkpoint() {
@@ -76,7 +76,7 @@ record ClickEntry(byte[] bytes) {
     }
 
     private <T> T decode(Class<T> type) {
-        return Wire.decode(Arrays.copyOfRange(bytes, HEAD_BYTES, recordEnd()), type);
+        return Wire.unpack(Arrays.copyOfRange(bytes, HEAD_BYTES, recordEnd()), type);
     }
 
     private int recordEnd() {

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.io.Format;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param unarchivedSegments rolled segments whose Parquet files are not on a majority yet
  * @param refusing why it would refuse clicks now, in words that follow the shard's name
  */
+@Format("click.shard-status")
 public record ClickShardStatus(
         boolean leading,
         long stampMs,

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 
 /**
@@ -8,6 +9,7 @@ import clickledger.core.replica.Request;
  * @param rows well-formed {@link clickledger.core.model.AttemptRows}, at most {@link #MAX_BYTES}
  * @param count how many rows there are
  */
+@Format("click.store-attempts")
 public record StoreAttempts(byte[] rows, int count) implements Request<Stored> {
     public static final int MAX_BYTES = 8 << 20;
 }

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.io.Format;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Request;
 import java.util.List;
@@ -8,4 +9,5 @@ import java.util.List;
  * Stores well-formed verdicts, in order, in their click shard's log. Together they may hold at most {@link
  * StoreAttempts#MAX_BYTES} of text.
  */
+@Format("click.store-verdicts")
 public record StoreVerdicts(List<Verdict> verdicts) implements Request<Stored> {}

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.io.Format;
 import clickledger.core.model.ItemStatus;
 
 /**
@@ -7,6 +8,7 @@ import clickledger.core.model.ItemStatus;
  *
  * @param statuses one {@link ItemStatus#code} for each item, in the request's order
  */
+@Format("click.stored")
 public record Stored(long stampMs, byte[] statuses) {
     /** For the sender of an item that is {@link ItemStatus#EARLY}. */
     public static final String WHY_EARLY =

@@ -2,7 +2,7 @@ package clickledger.core.control;
 
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.fraud.RuleTable;
-import clickledger.core.io.FormatVersion;
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Concern;
@@ -27,12 +27,11 @@ import org.jspecify.annotations.Nullable;
 /** The control shard: several {@link Concern}s that share one log and one checkpoint. */
 public final class ControlReplica implements Replica {
 
-    private record Saved(int format, SortedMap<String, byte[]> concerns) {}
+    @Format("control.checkpoint")
+    private record Saved(SortedMap<String, byte[]> concerns) {}
 
     static final String PERIODS = "periods";
     static final String RULES = "rules";
-
-    private static final int FORMAT = 1;
 
     /** Such an entry changes nothing, but a checkpoint follows it at once. */
     private static final String NO_CONCERN = "";
@@ -71,7 +70,7 @@ public final class ControlReplica implements Replica {
     public static byte[] edit(Checkpoint checkpoint, Consumer<Map<String, byte[]>> change) {
         SortedMap<String, byte[]> states = new TreeMap<>(load(checkpoint));
         change.accept(states);
-        return Wire.encode(new Saved(FORMAT, states));
+        return Wire.encode(new Saved(states));
     }
 
     @Override
@@ -128,9 +127,7 @@ public final class ControlReplica implements Replica {
     }
 
     static Map<String, byte[]> load(Checkpoint checkpoint) {
-        Saved saved = Wire.decode(checkpoint.state(), Saved.class);
-        FormatVersion.require("the control checkpoint", saved.format(), FORMAT);
-        return saved.concerns();
+        return Wire.decode(checkpoint.state(), Saved.class).concerns();
     }
 
     private void planCheckpoint() {
@@ -151,7 +148,7 @@ public final class ControlReplica implements Replica {
         SortedMap<String, byte[]> states = new TreeMap<>();
         concerns.forEach((name, concern) -> states.put(name, concern.state()));
         long index = appliedIndex;
-        context.save(new Checkpoint(index, Wire.encode(new Saved(FORMAT, states)), List.of()))
+        context.save(new Checkpoint(index, Wire.encode(new Saved(states)), List.of()))
                 .whenComplete((_, failure) -> {
                     saving = false;
                     savedIndex = failure == null ? index : savedIndex;

@@ -1,6 +1,7 @@
 package clickledger.core.explain;
 
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.io.Format;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param click null if no attempt was counted
  */
+@Format("explain.click-story")
 public record ClickStory(
         List<StoredAttempt> attempts,
         List<AnsweredVerdict> verdicts,

@@ -1,5 +1,6 @@
 package clickledger.core.explain;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -9,4 +10,5 @@ import org.jspecify.annotations.Nullable;
  *
  * @param eventTimeMs finds the click past the horizon, and chooses among several clicks with the id
  */
+@Format("explain.read-story")
 public record ReadStory(String clickId, @Nullable Long eventTimeMs) implements Request<ClickStory> {}

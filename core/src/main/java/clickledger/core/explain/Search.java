@@ -3,6 +3,7 @@ package clickledger.core.explain;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.io.Format;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.Request;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -18,12 +19,15 @@ public final class Search {
     private Search() {}
 
     /** Asks where the log ends. */
+    @Format("search.read-end")
     public record ReadEnd() implements Request<End> {}
 
     /** Every row from {@code position} on will be stamped {@code stampMs} or later. */
+    @Format("search.end")
     public record End(long position, long stampMs) {}
 
     /** Clicks and duplicates, in the order of the log. */
+    @Format("search.select-attempts")
     public record SelectAttempts(ClickFilter filter, long fromPosition, long endPosition, int limit)
             implements Request<Attempts> {
         @Override
@@ -32,9 +36,11 @@ public final class Search {
         }
     }
 
+    @Format("search.attempts")
     public record Attempts(List<StoredAttempt> attempts, long nextPosition) {}
 
     /** Verdicts, duplicates too, in the order of the log; all, or those of one author. */
+    @Format("search.select-verdicts")
     public record SelectVerdicts(@Nullable String author, long fromPosition, long endPosition, int limit)
             implements Request<VerdictRows> {
         @Override
@@ -43,9 +49,11 @@ public final class Search {
         }
     }
 
+    @Format("search.verdict-rows")
     public record VerdictRows(List<VerdictRow> verdicts, long nextPosition) {}
 
     /** The {@link Burst#bucket} of each click. */
+    @Format("search.select-buckets")
     public record SelectBuckets(ClickFilter filter, long fromPosition, long endPosition) implements Request<Buckets> {
         @Override
         public Lane lane() {
@@ -53,6 +61,7 @@ public final class Search {
         }
     }
 
+    @Format("search.buckets")
     public record Buckets(int[] buckets, long nextPosition) {}
 
     /**
@@ -60,6 +69,7 @@ public final class Search {
      *
      * @param voidApart whether clicks that are void now are counted apart, or like any other
      */
+    @Format("search.sum-clicks")
     public record SumClicks(
             ClickFilter filter, int @Nullable [] buckets, boolean voidApart, long fromPosition, long endPosition)
             implements Request<ClickSums> {
@@ -69,6 +79,7 @@ public final class Search {
         }
     }
 
+    @Format("search.click-sums")
     public record ClickSums(List<ClickSum> sums, long nextPosition) {}
 
     public record ClickSum(Burst burst, int clicks, long costMicros, int voidClicks) {
@@ -117,6 +128,7 @@ public final class Search {
      *
      * @param buckets if given, only clicks whose {@link Burst#bucket} is among these, which are sorted
      */
+    @Format("search.select-clicks")
     public record SelectClicks(
             ClickFilter filter, int @Nullable [] buckets, long fromPosition, long endPosition, int limit)
             implements Request<Attempts> {

@@ -1,10 +1,12 @@
 package clickledger.core.fraud;
 
+import clickledger.core.io.Format;
 import clickledger.core.tokens.Token.Act;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A fraud rule and how far it has got. Rules are numbered from 1, and never change their terms. */
+@Format("rules.rule")
 public record Rule(
         long id, RuleTerms terms, Act created, @Nullable Act retracted, Outcome outcome) {
     /** The first three follow each other. Any but the last two can turn into {@link #RETRACTING}. */

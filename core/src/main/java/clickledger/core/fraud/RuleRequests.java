@@ -1,5 +1,6 @@
 package clickledger.core.fraud;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import java.math.BigInteger;
 import java.util.List;
@@ -15,22 +16,29 @@ public final class RuleRequests {
      * A repeat with the same {@code key} gives the rule that the first made. So does one with the same terms by the same
      * caller, unless that rule has failed or was retracted: a client can't know whether its first try took effect.
      */
+    @Format("rules.create")
     public record Create(String key, RuleTerms terms, String by) implements Request<Rule> {}
 
     /** Stops the rule, and withdraws every void that it gave. */
+    @Format("rules.retract")
     public record Retract(long id, String by) implements Request<Rule> {}
 
+    @Format("rules.get-rule")
     public record GetRule(long id) implements Request<Rule> {}
 
     /** Newest first. */
+    @Format("rules.list-rules")
     public record ListRules(long belowId, int limit) implements Request<Rules> {}
 
+    @Format("rules")
     public record Rules(List<Rule> rules) {}
 
     /** What a rule would void of the clicks stored so far. It changes nothing. */
+    @Format("rules.preview")
     public record Preview(RuleTerms terms) implements Request<Touched> {}
 
     /** By service period, oldest first. */
+    @Format("rules.touched")
     public record Touched(List<PeriodShare> periods) {}
 
     /** The matching clicks that are void already count only in {@code alreadyVoid}, since they would change no figure. */

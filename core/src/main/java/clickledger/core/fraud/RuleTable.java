@@ -2,6 +2,7 @@ package clickledger.core.fraud;
 
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.fraud.Rule.State;
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
@@ -9,7 +10,6 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.time.ClusterClock;
 import clickledger.core.tokens.Token.Act;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -20,14 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The control shard's fraud rules. On the leader, a {@link RuleRunner} works on each that is unfinished. */
 public final class RuleTable implements Concern {
-    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
     sealed interface Entry {}
 
+    @Format("rules.log.created")
     record Created(String key, RuleTerms terms, Act act) implements Entry {}
 
+    @Format("rules.log.retracted")
     record Retracted(long id, Act act) implements Entry {}
 
     /** Takes effect only if {@code work} is the rule's next step. */
+    @Format("rules.log.stepped")
     record Stepped(long id, Outcome outcome, Work work) implements Entry {}
 
     record Stored(String key, Rule rule, Work work) {
@@ -40,6 +42,7 @@ public final class RuleTable implements Concern {
         }
     }
 
+    @Format("rules.checkpoint")
     record Saved(List<Stored> rules) {}
 
     private static final int MAX_RULES = 100_000;

@@ -1,6 +1,7 @@
 package clickledger.core.fraud;
 
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.io.Since;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Refusal;
 import java.time.Instant;
@@ -14,7 +15,7 @@ public record RuleTerms(
         ClickFilter filter,
         @Nullable Integer maxClicksPerMinute,
         @Nullable String reason,
-        @Nullable String publicReason) {
+        @Since(1) @Nullable String publicReason) {
     /** A day short of what a verdict reaches, which leaves a rule the time to get through its clicks. */
     static final long REACH_MS = 59 * BillingCalendar.DAY_MS;
 

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
  * A piece of a checkpoint that will never change, kept in a file of its own so that checkpoints don't grow with history.
  * A checkpoint that names a part also needs the files that the part names. Parts don't name parts.
  */
+@Format("checkpoint-part")
 public record CheckpointPart(int version, byte[] state, List<FileRef> files) {
     public static final String SUFFIX = ".part";
 
@@ -18,14 +19,14 @@ public record CheckpointPart(int version, byte[] state, List<FileRef> files) {
             throw new IllegalArgumentException(name + " would not be known as a part");
         }
         try (CheckedFile.Writer writer = new CheckedFile.Writer(store, name)) {
-            writer.write(Wire.encode(new CheckpointPart(VERSION, state, files)));
+            writer.write(Wire.pack(new CheckpointPart(VERSION, state, files)));
             return writer.finish();
         }
     }
 
     public static CheckpointPart read(FileStore store, FileRef file) {
         CheckedFile stored = new CheckedFile(store, file);
-        CheckpointPart part = Wire.decode(stored.read(0, Math.toIntExact(stored.length())), CheckpointPart.class);
+        CheckpointPart part = Wire.unpack(stored.read(0, Math.toIntExact(stored.length())), CheckpointPart.class);
         FormatVersion.require(file.name(), part.version(), VERSION);
         return part;
     }

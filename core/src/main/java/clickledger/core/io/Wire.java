@@ -1,32 +1,55 @@
 package clickledger.core.io;
 
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.MapperFeature;
-import tools.jackson.databind.ObjectMapper;
-import tools.jackson.dataformat.cbor.CBORMapper;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.ObjectReader;
 
 /**
- * Turns records into CBOR and back: messages, log entries and checkpoint state. Component names are the format, and
- * so are the simple names of a sealed interface's records, when it has {@code @JsonTypeInfo(use = SIMPLE_NAME)}.
- * Bulk data goes in {@code byte[]} components.
+ * Turns records into CBOR and back. A missing or unknown field is an error, but see {@link Since}. The bytes follow
+ * from the value alone, whichever release writes them. Bulk data goes in {@code byte[]} components.
  */
 public final class Wire {
-    private static final ObjectMapper CBOR = builder().build();
-
     private Wire() {}
 
-    /** These rules, for a mapper that adds its own. */
-    public static CBORMapper.Builder builder() {
-        return CBORMapper.builder()
-                .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-                .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY);
-    }
-
+    /** A message, a log entry or a checkpoint's state: a {@link Header}, and then the record. It needs a {@link Format}. */
     public static byte[] encode(Object value) {
-        return CBOR.writeValueAsBytes(value);
+        return encode(value, null);
     }
 
+    /** Adds the long byte arrays to {@code payloads}, and writes only their places in that list. */
+    public static byte[] encode(Object value, @Nullable List<byte[]> payloads) {
+        Cbor.Output output = new Cbor.Output(payloads);
+        String id = output.idOf(value);
+        byte[] body = output.write(value);
+        return new Header(id, output.version()).before(body);
+    }
+
+    /** The type is the record's class, or any supertype. */
     public static <T> T decode(byte[] bytes, Class<T> type) {
-        return CBOR.readValue(bytes, type);
+        return decode(bytes, 0, type, List.of());
+    }
+
+    public static <T> T decode(byte[] bytes, int offset, Class<T> type, List<byte[]> payloads) {
+        Header header = Header.read(bytes, offset);
+        ObjectReader reader = Cbor.reader(FormatCatalog.typeOf(header.id(), type), payloads);
+        return type.cast(read(reader, header.id(), bytes, offset + header.sizeBytes()));
+    }
+
+    /** A record with no header, as a part of a file that has a version of its own. */
+    public static byte[] pack(Object value) {
+        return new Cbor.Output(null).write(value);
+    }
+
+    public static <T> T unpack(byte[] bytes, Class<T> type) {
+        return type.cast(read(Cbor.reader(type, List.of()), type.getSimpleName(), bytes, 0));
+    }
+
+    private static Object read(ObjectReader reader, String what, byte[] bytes, int offset) {
+        try {
+            return reader.readValue(bytes, offset, bytes.length - offset);
+        } catch (JacksonException e) {
+            throw new FormatException("cannot read " + what + ": " + e.getOriginalMessage(), e);
+        }
     }
 }

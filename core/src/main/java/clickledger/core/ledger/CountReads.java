@@ -2,6 +2,7 @@ package clickledger.core.ledger;
 
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -23,6 +24,7 @@ public final class CountReads {
     }
 
     /** The counts of one ad, or without {@code adId} of all the advertiser's ads, oldest first. */
+    @Format("ledger.read-counts")
     public record ReadCounts(
             long advertiserId,
             @Nullable Long adId,
@@ -31,6 +33,7 @@ public final class CountReads {
             @Nullable Long asOfMs,
             Page page) implements Request<Counts> {}
 
+    @Format("ledger.counts")
     public record Counts(
             long watermarkMs,
             List<Window> windows,
@@ -74,9 +77,11 @@ public final class CountReads {
     }
 
     /** The advertiser's ads, highest cost first. All pages show the same watermark. */
+    @Format("ledger.read-top-ads")
     public record ReadTopAds(
             long advertiserId, TimeRange range, @Nullable Long asOfMs, Page page) implements Request<TopAds> {}
 
+    @Format("ledger.top-ads")
     public record TopAds(
             long watermarkMs, List<AdTotal> ads, @Nullable String nextCursor) {
 
@@ -103,6 +108,7 @@ public final class CountReads {
     }
 
     /** Asks any ledger shard. */
+    @Format("ledger.read-status")
     public record ReadStatus() implements Request<Status> {}
 
     /**
@@ -113,6 +119,7 @@ public final class CountReads {
      * @param pendingBytes the size of the deltas that wait for the next publish
      * @param lastCheckpointMs from the log entry of the last checkpoint until it was on disk, its publish included
      */
+    @Format("ledger.status")
     public record Status(
             long watermarkMs,
             List<SourcePosition> sources,

@@ -1,5 +1,6 @@
 package clickledger.core.ledger;
 
+import clickledger.core.io.Format;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Request;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.List;
  *
  * @param source the index of the click shard
  */
+@Format("ledger.deliver-batches")
 public record DeliverBatches(int source, List<DeltaBatch> batches) implements Request<DeliverBatches.Applied> {
     /**
      * The answer.
@@ -17,6 +19,7 @@ public record DeliverBatches(int source, List<DeltaBatch> batches) implements Re
      * @param number the source's batches up to this one are committed, and are never needed again; 0 stands for none
      * @param pauseMs how long it is until the ledger shard next publishes, and so has a use for more
      */
+    @Format("ledger.applied")
     public record Applied(long number, long pauseMs) {}
 
     /** Whether someone waits for a watermark to make this step, which therefore waits for no interval. */

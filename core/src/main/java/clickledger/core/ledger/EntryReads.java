@@ -1,5 +1,6 @@
 package clickledger.core.ledger;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -12,6 +13,7 @@ public final class EntryReads {
     private EntryReads() {}
 
     /** An advertiser's entries, ordered by the window's UTC hour, then ad, window and revision. */
+    @Format("ledger.read-entries")
     public record ReadEntries(
             long advertiserId,
             @Nullable Long adId,
@@ -19,6 +21,7 @@ public final class EntryReads {
             @Nullable Integer billingPeriod,
             Page page) implements Request<Entries> {}
 
+    @Format("ledger.entries")
     public record Entries(
             long watermarkMs,
             List<LedgerEntry> entries,
@@ -38,9 +41,11 @@ public final class EntryReads {
     /**
      * All of a shard's entries, each exactly once and each window's in revision order. A cursor stays good for ever.
      */
+    @Format("ledger.read-feed")
     public record ReadFeed(Page page) implements Request<Feed> {}
 
     /** {@code caughtUp} says that nothing follows {@code nextCursor} yet. */
+    @Format("ledger.feed")
     public record Feed(long watermarkMs, List<LedgerEntry> entries, String nextCursor, boolean caughtUp) {
 
         @JsonValue
@@ -59,17 +64,22 @@ public final class EntryReads {
     }
 
     /** One revision of a window, or {@code NOT_FOUND}. */
+    @Format("ledger.read-entry")
     public record ReadEntry(long advertiserId, long adId, int minute, long revision) implements Request<FoundEntry> {}
 
     /** {@code publishedTogether} are all that its publish gave its window, itself included. */
+    @Format("ledger.found-entry")
     public record FoundEntry(LedgerEntry entry, List<LedgerEntry> publishedTogether) {}
 
     /** A window's entries in the publish that took one position of a click shard's log. */
+    @Format("ledger.read-entries-at")
     public record ReadEntriesAt(long advertiserId, long adId, int minute, int source, long position)
             implements Request<EntriesAt> {}
 
+    @Format("ledger.entries-at")
     public record EntriesAt(boolean published, List<LedgerEntry> entries) {}
 
     /** Fails with {@code NOT_FOUND} if the shard has no publish of that number. */
+    @Format("ledger.read-publish")
     public record ReadPublish(long number) implements Request<Publish> {}
 }

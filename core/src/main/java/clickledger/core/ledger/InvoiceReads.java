@@ -2,6 +2,7 @@ package clickledger.core.ledger;
 
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -17,15 +18,19 @@ public final class InvoiceReads {
     private InvoiceReads() {}
 
     /** Fails with {@code NOT_FOUND} if the advertiser has no lines. The page is of its lines. */
+    @Format("invoices.read-invoice")
     public record ReadInvoice(int period, long firstNumber, long advertiserId, Page page)
             implements Request<InvoiceWithLines> {}
 
+    @Format("invoices.invoice-with-lines")
     public record InvoiceWithLines(
             Invoice invoice, List<Line> lines, @Nullable String nextCursor) {}
 
     /** The shard's invoices, in order of advertiser and so of number. */
+    @Format("invoices.list-invoices")
     public record ListInvoices(int period, long firstNumber, Page page) implements Request<Invoices> {}
 
+    @Format("invoices")
     public record Invoices(List<Invoice> invoices, @Nullable String nextCursor) {
 
         @JsonValue
@@ -40,6 +45,7 @@ public final class InvoiceReads {
     }
 
     /** The lines of all the shard's invoices, in order of advertiser, ad and service period. */
+    @Format("invoices.list-lines")
     public record ListLines(int period, Page page) implements Request<Lines> {
         @Override
         public Lane lane() {
@@ -47,6 +53,7 @@ public final class InvoiceReads {
         }
     }
 
+    @Format("invoices.lines")
     public record Lines(List<Line> lines, @Nullable String nextCursor) {
 
         @JsonValue
@@ -61,14 +68,18 @@ public final class InvoiceReads {
     }
 
     /** The windows behind one line, in order of time. They are a day's minutes at most. */
+    @Format("invoices.read-line-windows")
     public record ReadLineWindows(int period, long advertiserId, long adId, int servicePeriod)
             implements Request<LineWindows> {}
 
+    @Format("invoices.line-windows")
     public record LineWindows(List<Sealing.WindowSum> windows) {}
 
     /** What an invoice bills for earlier days, in order of day, reason and ad. */
+    @Format("invoices.read-prior-changes")
     public record ReadPriorChanges(int period, long advertiserId, Page page) implements Request<PriorChangeList> {}
 
+    @Format("invoices.prior-change-list")
     public record PriorChangeList(
             List<PriorChange> changes, @Nullable String nextCursor) {}
 

@@ -2,6 +2,7 @@ package clickledger.core.ledger;
 
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.Format;
 import clickledger.core.ledger.store.Row;
 
 /**
@@ -10,6 +11,7 @@ import clickledger.core.ledger.store.Row;
  * @param total the window's figures with this revision
  * @param publish the number of the {@link Publish} that holds it, within the advertiser's ledger shard
  */
+@Format("ledger.entry")
 public record LedgerEntry(
         long advertiserId,
         long adId,

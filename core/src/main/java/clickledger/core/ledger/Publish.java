@@ -1,5 +1,6 @@
 package clickledger.core.ledger;
 
+import clickledger.core.io.Format;
 import java.util.List;
 
 /**
@@ -10,6 +11,7 @@ import java.util.List;
  * @param links one for each billing period that has entries here, in order
  * @param round the recount's round, if this publish holds adjustments
  */
+@Format("ledger.publish")
 public record Publish(
         long number,
         long watermarkMs,

@@ -1,5 +1,6 @@
 package clickledger.core.ledger;
 
+import clickledger.core.io.Format;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.Request;
 import java.util.Collections;
@@ -15,6 +16,7 @@ public final class Sealing {
     private Sealing() {}
 
     /** Scans the period's entries, which may take many seconds; asking again joins the scan. */
+    @Format("ledger.sum-partitions")
     public record SumPartitions(int period) implements Request<PartitionSums> {}
 
     /**
@@ -23,6 +25,7 @@ public final class Sealing {
      * @param adjustments how many adjustments to the period the sums include; a follower may be behind
      * @param partitions in order, without those that have no entries
      */
+    @Format("ledger.partition-sums")
     public record PartitionSums(long adjustments, List<PartitionSum> partitions) {}
 
     public record PartitionSum(int partition, Amounts total, long digest) {}
@@ -48,6 +51,7 @@ public final class Sealing {
     }
 
     /** Sums a scope by its finer buckets of {@code bits} bits. */
+    @Format("ledger.sum-buckets")
     public record SumBuckets(int period, Scope scope, int bits) implements Request<BucketSums> {
         @Override
         public Lane lane() {
@@ -56,12 +60,14 @@ public final class Sealing {
     }
 
     /** The buckets are in no order. */
+    @Format("ledger.bucket-sums")
     public record BucketSums(long adjustments, List<BucketSum> buckets) {}
 
     /** {@code entries} is 0 in a recount, which has none. */
     public record BucketSum(int bucket, Amounts total, long digest, long entries) {}
 
     /** The first {@code limit} windows of a scope that follow a window, in order. */
+    @Format("ledger.sum-windows")
     public record SumWindows(int period, Scope scope, WindowKey after, int limit) implements Request<WindowSums> {
         @Override
         public Lane lane() {
@@ -69,6 +75,7 @@ public final class Sealing {
         }
     }
 
+    @Format("ledger.window-sums")
     public record WindowSums(long adjustments, List<WindowSum> windows) {}
 
     public record WindowSum(WindowKey window, Amounts total) {}
@@ -78,10 +85,12 @@ public final class Sealing {
      * open and has exactly {@code basedOn} adjustments, as many as the sums that were compared. So a repeated or a
      * stale request changes nothing. Each window may be named once.
      */
+    @Format("ledger.adjust")
     public record Adjust(int period, int round, long basedOn, List<Adjustment> adjustments)
             implements Request<Adjusted> {}
 
     /** How many adjustments the period has in this shard now. */
+    @Format("ledger.adjusted")
     public record Adjusted(long adjustments) {}
 
     /**
@@ -89,6 +98,7 @@ public final class Sealing {
      * {@code CONFLICT} unless the period has as many {@code adjustments} as the sums that were compared. Asking
      * again gives the same answer.
      */
+    @Format("ledger.close-period")
     public record ClosePeriod(int period, long adjustments) implements Request<ClosedPeriod> {}
 
     /**
@@ -99,6 +109,7 @@ public final class Sealing {
      * @param priorPeriod the part of {@code total} that is on prior-period lines
      * @param adjusted the part of {@code total} that is in {@code recount} entries
      */
+    @Format("ledger.closed-period")
     public record ClosedPeriod(
             int period,
             String chainHead,
@@ -110,6 +121,7 @@ public final class Sealing {
             long invoices) {}
 
     /** A closed period's entries, for export. Any replica that has closed the period answers. */
+    @Format("ledger.export-entries")
     public record ExportEntries(int period, Page page) implements Request<ExportedEntries> {
         @Override
         public Lane lane() {
@@ -118,11 +130,14 @@ public final class Sealing {
     }
 
     /** Packed {@link ExportedRows}, in an order that is the same on every replica. */
+    @Format("ledger.exported-entries")
     public record ExportedEntries(byte[] rows, @Nullable String nextCursor) {}
 
     /** The publishes that make up a closed period's chain, in order. Any replica that has closed it answers. */
+    @Format("ledger.export-chain")
     public record ExportChain(int period, Page page) implements Request<ExportedChain> {}
 
+    @Format("ledger.exported-chain")
     public record ExportedChain(
             List<Publish> publishes, @Nullable String nextCursor) {}
 }

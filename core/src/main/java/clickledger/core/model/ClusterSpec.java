@@ -1,5 +1,6 @@
 package clickledger.core.model;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.List;
  * @param hashKey the secret key of the id fingerprints
  * @param segmentRows how many attempts and verdicts a click shard gathers before it rolls them into files
  */
+@Format("cluster.spec")
 public record ClusterSpec(
         String clusterId,
         long createdAtMs,

@@ -1,5 +1,6 @@
 package clickledger.core.model;
 
+import clickledger.core.io.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,11 @@ public record Verdict(
         @Nullable String reason,
         @Nullable Long eventTimeMs,
         String author,
-        @Nullable Long advertiserId,
-        @Nullable String publicReason,
-        int rulesVersion) {
+        @Since(1) @Nullable Long advertiserId,
+        @Since(1) @Nullable String publicReason,
+        @Since(1) int rulesVersion) {
 
-    /** An entry of format 1 has no version. */
+    /** What 0.2.0 stored has no version. */
     public Verdict {
         rulesVersion = Math.max(1, rulesVersion);
     }

@@ -1,5 +1,6 @@
 package clickledger.core.replica;
 
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -7,6 +8,7 @@ import java.util.function.Supplier;
 /** One concern's way to the control shard's log. Everything else it takes from {@link #replica}. */
 public record ControlContext(String concern, ReplicaContext replica) {
     /** An entry of the control shard's log. */
+    @Format("control.log")
     public record Entry(String concern, byte[] body) {}
 
     /** Logs a record, encoded with {@link Wire}, for this concern's {@link Concern#apply}. */

@@ -1,5 +1,6 @@
 package clickledger.core.sealing;
 
+import clickledger.core.io.Format;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waitingFor sentences for an operator; empty only once it is sealed
  */
+@Format("periods.period-status")
 public record PeriodStatus(
         int period,
         State state,

@@ -1,6 +1,7 @@
 package clickledger.core.sealing;
 
 import clickledger.core.backup.GapKeeper;
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * leader simply starts on the first unsealed period from the top.
  */
 public final class Periods implements Concern {
+    @Format("periods.checkpoint")
     private record Saved(List<Seal> seals) {}
 
     private final ControlContext control;

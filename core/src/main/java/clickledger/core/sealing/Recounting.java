@@ -1,5 +1,6 @@
 package clickledger.core.sealing;
 
+import clickledger.core.io.Format;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing.BucketSum;
 import clickledger.core.ledger.Sealing.PartitionSum;
@@ -21,12 +22,15 @@ public final class Recounting {
     private Recounting() {}
 
     /** A hint to count what is archived of the period so far, so that little is left at the cut. Answered at once. */
+    @Format("recount.prepare")
     public record Prepare(ShardId shard, int period) implements Request<Done> {}
 
     /** Starts the recount or joins it. It is answered within about two seconds, finished or not. */
+    @Format("recount.run")
     public record Recount(ShardId shard, int period) implements Request<Progress> {}
 
     /** Without a result, the recount is still running. */
+    @Format("recount.progress")
     public record Progress(@Nullable Result result) {}
 
     /**
@@ -44,6 +48,7 @@ public final class Recounting {
             Seal.ArchiveCut archive) {}
 
     /** The recount's side of {@link SumBuckets}. */
+    @Format("recount.recount-buckets")
     public record RecountBuckets(ShardId shard, SumBuckets sum) implements Request<Buckets> {
         @Override
         public Lane lane() {
@@ -51,9 +56,11 @@ public final class Recounting {
         }
     }
 
+    @Format("recount.buckets")
     public record Buckets(List<BucketSum> buckets) {}
 
     /** The recount's side of {@link SumWindows}. */
+    @Format("recount.recount-windows")
     public record RecountWindows(ShardId shard, SumWindows sum) implements Request<Windows> {
         @Override
         public Lane lane() {
@@ -61,5 +68,6 @@ public final class Recounting {
         }
     }
 
+    @Format("recount.windows")
     public record Windows(List<WindowSum> windows) {}
 }

@@ -1,5 +1,6 @@
 package clickledger.core.sealing;
 
+import clickledger.core.io.Format;
 import java.math.BigInteger;
 import java.util.List;
 
@@ -11,6 +12,7 @@ import java.util.List;
  * @param previousHash the hash of the seal before it; 64 zeros for the first
  * @param hash of its {@link SealDocument}
  */
+@Format("seal")
 public record Seal(
         String clusterId,
         int period,

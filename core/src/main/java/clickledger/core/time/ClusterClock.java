@@ -1,6 +1,7 @@
 package clickledger.core.time;
 
 import clickledger.core.clicks.AdvanceClock;
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * a request that fails half-way leaves no shard behind for good.
  */
 public final class ClusterClock implements Concern {
+    @Format("time.manual")
     private record Time(long nowMs) {}
 
     private static final long HAND_ON_TIMEOUT_MS = 3000;

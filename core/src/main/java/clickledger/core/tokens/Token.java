@@ -1,5 +1,6 @@
 package clickledger.core.tokens;
 
+import clickledger.core.io.Format;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertiserId set exactly for the role {@link Role#ADVERTISER}
  * @param sha256 of the secret, in hex. Secrets are random and long, so a slow hash would add nothing
  */
+@Format("tokens.token")
 public record Token(
         String name,
         Role role,

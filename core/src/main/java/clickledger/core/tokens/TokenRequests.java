@@ -1,5 +1,6 @@
 package clickledger.core.tokens;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ public final class TokenRequests {
     private TokenRequests() {}
 
     /** Fails with {@code CONFLICT} if a token with another hash has the name, or if there is no room. */
+    @Format("tokens.create")
     public record Create(String name, Role role, @Nullable Long advertiserId, String sha256, String by)
             implements Request<Token> {}
 
@@ -17,11 +19,14 @@ public final class TokenRequests {
      *
      * @param adminSha256 of this cluster's admin token. A restored table may hold the revocation of another's
      */
+    @Format("tokens.revoke")
     public record Revoke(String name, String by, String adminSha256) implements Request<Token> {}
 
     /** The tokens whose names follow {@code afterName}, in order of name. */
+    @Format("tokens.list-tokens")
     public record ListTokens(String afterName, int limit) implements Request<Tokens> {}
 
+    @Format("tokens")
     public record Tokens(List<Token> tokens, boolean more) {}
 
     /**
@@ -29,8 +34,10 @@ public final class TokenRequests {
      *
      * @param linearizable if false, any replica answers with what it has
      */
+    @Format("tokens.read-changes")
     public record ReadChanges(long afterVersion, boolean linearizable) implements Request<Changes> {}
 
     /** Whoever applies these is at {@code version}. */
+    @Format("tokens.changes")
     public record Changes(List<Token> tokens, long version, boolean more) {}
 }

@@ -1,5 +1,6 @@
 package clickledger.core.tokens;
 
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
@@ -11,7 +12,6 @@ import clickledger.core.tokens.TokenRequests.ListTokens;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.core.tokens.TokenRequests.Revoke;
 import clickledger.core.tokens.TokenRequests.Tokens;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -34,13 +34,15 @@ public final class TokenTable implements Concern {
     private final List<Token> changes = new ArrayList<>();
     private final NavigableMap<String, Token> byName = new TreeMap<>();
 
-    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
     sealed interface Entry {}
 
+    @Format("tokens.log.created")
     record Created(Token token) implements Entry {}
 
+    @Format("tokens.log.revoked")
     record Revoked(String name, Token.Act act) implements Entry {}
 
+    @Format("tokens.checkpoint")
     private record Saved(List<Token> changes) {}
 
     public TokenTable(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs) {

@@ -22,7 +22,7 @@ public final class Cursors {
         if (position == null) {
             return null;
         }
-        byte[] content = Wire.encode(position);
+        byte[] content = Wire.pack(position);
         ByteBuffer cursor = ByteBuffer.allocate(Integer.BYTES + content.length)
                 .putInt(checksum(position.getClass(), content))
                 .put(content);
@@ -34,7 +34,7 @@ public final class Cursors {
             byte[] cursor = Base64.getUrlDecoder().decode(text);
             byte[] content = Arrays.copyOfRange(cursor, Integer.BYTES, cursor.length);
             if (ByteBuffer.wrap(cursor).getInt() == checksum(type, content)) {
-                return Values.required("cursor", Wire.decode(content, type));
+                return Values.required("cursor", Wire.unpack(content, type));
             }
         } catch (IllegalArgumentException | JacksonException e) {
             throw foreign();

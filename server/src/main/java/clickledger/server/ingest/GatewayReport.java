@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 
 /**
@@ -8,8 +9,10 @@ import clickledger.core.replica.Request;
  * @param refusedRequests the writes that it has refused whole for lack of room in a shard, since it started
  * @param refusing whether it has done so in the last few seconds
  */
+@Format("gateway.report")
 public record GatewayReport(long refusedRequests, boolean refusing) {
     /** Asks a node. */
+    @Format("gateway.read")
     public record Read() implements Request<GatewayReport> {}
 
     GatewayReport plus(GatewayReport other) {

@@ -1,6 +1,7 @@
 package clickledger.server.recount;
 
 import clickledger.cluster.net.Transport;
+import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
 /** Hands out pieces of this node's archive files, for export. The receiver checks the whole file's hash. */
 public final class ArchiveFiles {
     /** Fails with {@code NOT_FOUND} if the node doesn't hold the file. */
+    @Format("archive-files.read-piece")
     public record ReadPiece(ShardId shard, String name, long offset) implements Request<Piece> {
         @Override
         public Lane lane() {
@@ -22,6 +24,7 @@ public final class ArchiveFiles {
     }
 
     /** Empty at the end of the file. */
+    @Format("archive-files.piece")
     public record Piece(byte[] bytes) {}
 
     private static final Pattern NAME = Pattern.compile("[\\w-]+\\.parquet");

@@ -1,5 +1,6 @@
 package clickledger.server.recount;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -28,10 +29,12 @@ import java.util.function.Supplier;
  */
 public final class FindingLists {
     /** Fails with {@code UNAVAILABLE} while the list is being made. */
+    @Format("findings.read")
     public record Read(ShardId shard, int period, boolean conflicts, long fromPosition, int limit)
             implements Request<Page> {}
 
     /** Only the list that was asked for has rows. */
+    @Format("findings.page")
     public record Page(List<Findings.Conflict> conflicts, List<Findings.Unmatched> unmatched) {}
 
     /** Starts a recount from nothing. */

@@ -93,7 +93,7 @@ public final class Group {
     }
 
     void applied(int index, Object result) {
-        byte[] encoded = Wire.encode(result);
+        byte[] encoded = Wire.pack(result);
         byte[] first = results.putIfAbsent(index, encoded);
         scheduler.check(
                 first == null || Arrays.equals(first, encoded),

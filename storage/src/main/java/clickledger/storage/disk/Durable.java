@@ -38,7 +38,7 @@ public final class Durable {
 
     /** What {@link #write} stores. */
     public static byte[] encode(int version, Object value) {
-        byte[] body = Wire.encode(value);
+        byte[] body = Wire.pack(value);
         ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + body.length);
         content.putInt(0).putInt(version).put(body).putInt(0, checksum(content.array()));
         return content.array();
@@ -70,7 +70,7 @@ public final class Durable {
         if (stored > version) {
             throw new IOException(file + " has format " + stored + ", which needs a newer clickledger");
         }
-        return Wire.decode(Arrays.copyOfRange(content, HEADER_BYTES, content.length), type);
+        return Wire.unpack(Arrays.copyOfRange(content, HEADER_BYTES, content.length), type);
     }
 
     /** Replaces a small file with one that only its owner can read, since some hold secrets. */

@@ -142,7 +142,7 @@ final class PackedRun implements Run {
 
     @Override
     public Publish publish(long number) {
-        return Wire.decode(encodedPublish(number), Publish.class);
+        return Wire.unpack(encodedPublish(number), Publish.class);
     }
 
     byte[] encodedPublish(long number) {

@@ -38,7 +38,7 @@ public final class PackedRunStore implements RunStore {
             @Override
             public Run finish(Publish publish) {
                 try (writer) {
-                    writer.addPublish(publish.watermarkMs(), publish.recordedAtMs(), Wire.encode(publish));
+                    writer.addPublish(publish.watermarkMs(), publish.recordedAtMs(), Wire.pack(publish));
                     return writer.finish(publish.number());
                 }
             }

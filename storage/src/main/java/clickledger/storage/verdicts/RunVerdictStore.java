@@ -3,6 +3,7 @@ package clickledger.storage.verdicts;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * checkpoint turns into a run. A read asks the generations and then the runs, newest first.
  */
 public final class RunVerdictStore implements VerdictStore {
+    @Format("verdicts.checkpoint")
     private record State(long nextGeneration, List<RunInfo> runs) {}
 
     private final FileStore files;
@@ -48,7 +50,7 @@ public final class RunVerdictStore implements VerdictStore {
         this.files = files;
         this.loop = loop;
         hasher = Hashing.komihash5_0(hashKey);
-        State state = stored == null ? new State(0, List.of()) : Wire.decode(stored, State.class);
+        State state = stored == null ? new State(0, List.of()) : Wire.unpack(stored, State.class);
         generations.add(new Generation(state.nextGeneration(), hasher));
         for (RunInfo info : state.runs()) {
             runs.add(new VerdictRun(files, info));
@@ -143,7 +145,7 @@ public final class RunVerdictStore implements VerdictStore {
         List<RunInfo> infos = runs.stream().map(VerdictRun::info).toList();
         merge();
         return CompletableFuture.completedFuture(new Flushed(
-                Wire.encode(new State(nextGeneration, infos)),
+                Wire.pack(new State(nextGeneration, infos)),
                 infos.stream().map(RunInfo::file).toList()));
     }
 

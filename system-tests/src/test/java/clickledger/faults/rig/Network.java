@@ -74,7 +74,7 @@ public final class Network implements AutoCloseable {
                     ByteBuffer.allocate(Integer.BYTES + length).putInt(length).array();
             in.readFully(hello, Integer.BYTES, length);
             byte[] body = Arrays.copyOfRange(hello, NAME_OFFSET + 1 + hello[NAME_OFFSET], hello.length);
-            int from = Wire.decode(body, Hello.class).fromNode();
+            int from = Wire.unpack(body, Hello.class).fromNode();
             awaitOpen(new Direction(from, node));
             try (Socket callee = new Socket(InetAddress.getLoopbackAddress(), peerPort)) {
                 caller.setTcpNoDelay(true);

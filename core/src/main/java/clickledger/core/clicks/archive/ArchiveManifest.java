@@ -1,5 +1,6 @@
 package clickledger.core.clicks.archive;
 
+import clickledger.core.io.Format;
 import java.util.List;
 
 /**
@@ -10,5 +11,6 @@ import java.util.List;
  * @param archivedThroughMs every row stamped before it is in a listed file. It advances on an idle shard too
  * @param more whether another page follows
  */
+@Format("archive.manifest")
 public record ArchiveManifest(
         List<ArchivedSegment> segments, List<Long> missing, long archivedThroughMs, boolean more) {}

@@ -1,6 +1,8 @@
 package clickledger.core.clicks.archive;
 
 import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastStampMs the stamp of the last row, inclusive
  * @param digest of the rows in the log, which the files were found to match; absent before that, and if 0.2.0 listed them
  */
+@Format("archive.segment")
 public record ArchivedSegment(
         long number,
         long firstPosition,
@@ -20,7 +23,7 @@ public record ArchivedSegment(
         long lastStampMs,
         @Nullable ArchiveFile attempts,
         @Nullable ArchiveFile verdicts,
-        @Nullable RowsDigest digest) {
+        @Since(1) @Nullable RowsDigest digest) {
 
     /** As its writer describes it. */
     public ArchivedSegment(

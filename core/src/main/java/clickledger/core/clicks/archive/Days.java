@@ -4,6 +4,7 @@ import clickledger.core.clicks.archive.ArchiveState.Day;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.model.BillingCalendar;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  * replica holds every file of these days. Any thread may read.
  */
 final class Days {
+    @Format("archive.day")
     private record Lines(List<ArchivedSegment> segments) {}
 
     /** As far back as verdicts and recounts reach. */
@@ -45,7 +47,7 @@ final class Days {
                 .flatMap(segment -> segment.files().stream())
                 .map(ArchiveFile::ref)
                 .toList();
-        FileRef part = CheckpointPart.write(store, ArchiveNames.ofDay(period), Wire.encode(new Lines(segments)), files);
+        FileRef part = CheckpointPart.write(store, ArchiveNames.ofDay(period), Wire.pack(new Lines(segments)), files);
         return new Day(period, segments.getLast().number() + 1, part);
     }
 
@@ -74,7 +76,7 @@ final class Days {
     }
 
     static List<ArchivedSegment> read(FileStore store, Day day) {
-        return Wire.decode(CheckpointPart.read(store, day.part()).state(), Lines.class)
+        return Wire.unpack(CheckpointPart.read(store, day.part()).state(), Lines.class)
                 .segments();
     }
 

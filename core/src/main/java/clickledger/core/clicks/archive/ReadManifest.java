@@ -1,5 +1,6 @@
 package clickledger.core.clicks.archive;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.function.Function;
  * @param toMs exclusive
  * @param fromSegment where the previous page ended, or 0
  */
+@Format("archive.read-manifest")
 public record ReadManifest(long fromMs, long toMs, long fromSegment) implements Request<ArchiveManifest> {
     public ReadManifest(long fromMs, long toMs) {
         this(fromMs, toMs, 0);

@@ -3,6 +3,7 @@ package clickledger.core.clicks.outbox;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.Format;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.DeltaBatch;
@@ -14,6 +15,7 @@ record SpillFile(FileRef file, long last) {
 
     private static final int VERSION = 1;
 
+    @Format("click.spilled-batches")
     private record Content(List<DeltaBatch> batches) {}
 
     static SpillFile write(FileStore files, int ledgerShard, List<DeltaBatch> batches) {
@@ -21,7 +23,7 @@ record SpillFile(FileRef file, long last) {
         String name = PREFIX + ledgerShard + "-" + batches.getFirst().number() + "-" + last + ".batches";
         try (CheckedFile.Writer out = new CheckedFile.Writer(files, name)) {
             out.write(VERSION);
-            out.write(Wire.encode(new Content(batches)));
+            out.write(Wire.pack(new Content(batches)));
             return new SpillFile(out.finish(), last);
         }
     }
@@ -29,7 +31,7 @@ record SpillFile(FileRef file, long last) {
     List<DeltaBatch> read(FileStore files) {
         CheckedFile checked = new CheckedFile(files, file);
         FormatVersion.require(file.name(), checked.read(0, 1)[0], VERSION);
-        return Wire.decode(checked.read(1, Math.toIntExact(checked.length() - 1)), Content.class)
+        return Wire.unpack(checked.read(1, Math.toIntExact(checked.length() - 1)), Content.class)
                 .batches();
     }
 }

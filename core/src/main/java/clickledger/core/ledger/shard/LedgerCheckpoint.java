@@ -1,7 +1,7 @@
 package clickledger.core.ledger.shard;
 
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FormatVersion;
+import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.model.ClusterSpec;
@@ -12,22 +12,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A ledger replica's state right after a publish, when no delta is pending and every entry is in a run file. */
+@Format("ledger.checkpoint")
 record LedgerCheckpoint(
-        int version,
-        Positions.Saved positions,
-        List<Chain> chains,
-        List<RunSet.Saved> runs,
-        List<Statements.Saved> statements) {
-
-    static final int VERSION = 1;
+        Positions.Saved positions, List<Chain> chains, List<RunSet.Saved> runs, List<Statements.Saved> statements) {
 
     static LedgerCheckpoint of(ClusterSpec spec, @Nullable Checkpoint checkpoint) {
         if (checkpoint == null) {
-            return new LedgerCheckpoint(VERSION, Positions.Saved.initial(spec), List.of(), List.of(), List.of());
+            return new LedgerCheckpoint(Positions.Saved.initial(spec), List.of(), List.of(), List.of());
         }
-        LedgerCheckpoint state = Wire.decode(checkpoint.state(), LedgerCheckpoint.class);
-        FormatVersion.require("the ledger's checkpoint", state.version(), VERSION);
-        return state;
+        return Wire.decode(checkpoint.state(), LedgerCheckpoint.class);
     }
 
     List<FileRef> files() {

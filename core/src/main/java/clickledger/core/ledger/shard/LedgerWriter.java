@@ -108,12 +108,8 @@ final class LedgerWriter {
         publishing.run(() -> {
             List<Chain> chainsThen = List.copyOf(chains.values());
             saving.add(() -> runSet.flush(positions.publishes()).thenCompose(runs -> {
-                LedgerCheckpoint state = new LedgerCheckpoint(
-                        LedgerCheckpoint.VERSION,
-                        positions,
-                        chainsThen,
-                        runs,
-                        statements.save(positions.closedThrough()));
+                LedgerCheckpoint state =
+                        new LedgerCheckpoint(positions, chainsThen, runs, statements.save(positions.closedThrough()));
                 return context.save(new Checkpoint(index, Wire.encode(state), state.files()))
                         .thenRun(() -> lastCheckpointMs = context.loop().elapsedMs() - startMs)
                         .thenCompose(_ -> runSet.sweep(state.files()));

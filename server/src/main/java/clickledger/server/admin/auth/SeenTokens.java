@@ -1,6 +1,7 @@
 package clickledger.server.admin.auth;
 
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.Format;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
  *
  * @param version a replica that is behind this must not be believed
  */
+@Format("tokens.seen")
 public record SeenTokens(long version, Admin admin) {
     /** What a node knows of the token that creation made. */
     public enum Admin {

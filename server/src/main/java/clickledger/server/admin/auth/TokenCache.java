@@ -1,5 +1,6 @@
 package clickledger.server.admin.auth;
 
+import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -67,6 +68,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     public record Config(Path directory, byte[] adminTokenSha256, boolean adminRevoked) {}
 
     /** Asks a node to catch up with the control shard now. */
+    @Format("tokens.refresh")
     public record Refresh() implements Request<Done> {}
 
     public TokenCache(Shards shards, Config config) throws IOException {

@@ -1,0 +1,17 @@
+package clickledger.core.io;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Marks a component that a {@link FormatVersion} added to an older record. While it is null, zero or false it is not
+ * written,
+ * so the record keeps the bytes and the version that it had before. Every other component must be present.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target({ElementType.RECORD_COMPONENT, ElementType.METHOD, ElementType.PARAMETER})
+public @interface Since {
+    int value();
+}

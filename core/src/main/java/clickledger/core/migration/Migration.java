@@ -1,0 +1,49 @@
+package clickledger.core.migration;
+
+import clickledger.core.backup.Snapshot;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+
+/**
+ * Translates what release 0.2.0 logged and checkpointed. Nothing else reads those formats.
+ *
+ * <p>Each result follows from the given bytes alone. So nodes whose logs or checkpoints differ still agree on every
+ * entry, and a migration that was killed can start again. What is already in today's format comes back as it is.
+ */
+public final class Migration {
+    private Migration() {}
+
+    /** Only for the entries after the replica's checkpoint: those before it may be of 0.1.0. */
+    public static byte[] entry(ShardId shard, byte[] old) {
+        return switch (shard.kind()) {
+            case CLICK -> old;
+            case LEDGER -> OldRecord.isOld(old) ? OldLedger.entry(new OldRecord(old)) : old;
+            case CONTROL -> OldRecord.isOld(old) ? OldControl.entry(new OldRecord(old)) : old;
+        };
+    }
+
+    public static Snapshot snapshot(Snapshot old) {
+        List<Checkpoint> checkpoints = old.spec().allShards().stream()
+                .map(shard -> checkpoint(shard, old.of(shard)))
+                .toList();
+        return new Snapshot(old.spec(), checkpoints, old.leaptMs());
+    }
+
+    public static Checkpoint checkpoint(ShardId shard, Checkpoint old) {
+        return new Checkpoint(old.index(), checkpointState(shard, old.state()), old.files());
+    }
+
+    /** The files that the state names stay as they are. */
+    public static byte[] checkpointState(ShardId shard, byte[] old) {
+        if (!OldRecord.isOld(old)) {
+            return old;
+        }
+        OldRecord state = new OldRecord(old);
+        return switch (shard.kind()) {
+            case CLICK -> state.without("format").as("click.checkpoint");
+            case LEDGER -> OldLedger.checkpoint(state);
+            case CONTROL -> OldControl.checkpoint(state);
+        };
+    }
+}

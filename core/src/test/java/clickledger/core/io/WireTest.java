@@ -1,0 +1,92 @@
+package clickledger.core.io;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class WireTest {
+    private static final int FUTURE = 200;
+
+    sealed interface Shape {}
+
+    @Format("test.point")
+    record Point(
+            long x,
+            @Nullable String label,
+            @Since(FUTURE) @Nullable List<Long> added) implements Shape {}
+
+    @Format(value = "test.new-shape", since = FUTURE)
+    record NewShape() implements Shape {}
+
+    @Format("test.drawing")
+    record Drawing(@Tagged Shape shape, List<Point> points) {}
+
+    @Format("test.counter")
+    record Counter(@Since(FUTURE) long count, @Since(FUTURE) boolean on) {}
+
+    record Unnamed() {}
+
+    private final Point point = new Point(1, null, null);
+
+    @Test
+    void theIdPicksTheRecord() {
+        Drawing drawing = new Drawing(point, List.of(point));
+        assertThat(Wire.decode(Wire.encode(point), Shape.class)).isEqualTo(point);
+        assertThat(Wire.decode(Wire.encode(drawing), Object.class)).isEqualTo(drawing);
+        assertRefused(Wire.encode(drawing), "test.drawing");
+        assertRefused(new Header("test.unknown", 1).before(Wire.pack(point)), "test.unknown");
+        assertRefused(Wire.pack(point), "format's id");
+        assertThatThrownBy(() -> Wire.encode(new Unnamed())).hasMessageContaining("@Format");
+    }
+
+    @Test
+    void aMissingOrUnknownFieldIsAnError() {
+        assertThat(Wire.decode(point(Map.of("x", 1, "label", "a")), Shape.class))
+                .isEqualTo(new Point(1, "a", null));
+        assertRefused(point(Map.of("label", "a")), "'x'");
+        assertRefused(point(Map.of("x", 1)), "'label'");
+        assertRefused(point(Map.of("x", 1, "label", "a", "y", 2)), "\"y\"");
+        Map<String, Object> nullNumber = new HashMap<>(Map.of("label", "a"));
+        nullNumber.put("x", null);
+        assertRefused(point(nullNumber), "null");
+        byte[] whole = Wire.encode(point);
+        assertRefused(Arrays.copyOf(whole, whole.length + 1), "Trailing");
+    }
+
+    @Test
+    void aValueHasTheOldestVersionThatHoldsAllOfIt() {
+        Point newer = new Point(1, null, List.of(2L));
+        assertThat(Header.read(Wire.encode(point), 0)).isEqualTo(new Header("test.point", 1));
+        assertThat(new String(Wire.encode(point), ISO_8859_1)).doesNotContain("added");
+        for (Object value : List.of(
+                newer,
+                new Counter(1, false),
+                new Counter(0, true),
+                new NewShape(),
+                new Drawing(point, List.of(newer)),
+                new Drawing(new NewShape(), List.of()))) {
+            assertThatThrownBy(() -> Wire.decode(Wire.encode(value), Object.class))
+                    .hasMessageContaining("version " + FUTURE + ", which needs a newer release");
+        }
+        assertThat(Wire.decode(Wire.encode(new Counter(0, false)), Counter.class))
+                .isEqualTo(new Counter(0, false));
+        assertThat(Wire.unpack(Wire.pack(newer), Point.class)).isEqualTo(newer);
+    }
+
+    private static byte[] point(Map<String, Object> fields) {
+        return new Header("test.point", 1).before(Wire.pack(fields));
+    }
+
+    private static void assertRefused(byte[] bytes, String why) {
+        assertThatThrownBy(() -> Wire.decode(bytes, Shape.class))
+                .isInstanceOf(FormatException.class)
+                .hasMessageContaining(why);
+    }
+}
