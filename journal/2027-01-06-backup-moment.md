@@ -34,5 +34,5 @@ cluster id. So the series is the id's first eight hex digits: nothing new is sto
 
 Pruning deleted every file in `click-0/` that no snapshot named, and an export has such folders too. Now a folder without a snapshot must
 hold nothing but a backup's own names, and pruning touches only those names. The other commands were read for the same fault. `prime`
-deleted any `node-*.aot`, a file store any `*.draft`, and `local up` wrote a new identity over a cluster whose `admin.token` had been
+deleted any `node-*.aot`, a file store any `*.draft`, a node all of `recount/` in its `data.dir`, and `local up` wrote a new identity over a cluster whose `admin.token` had been
 moved away, as the manual advises. `--to FILE` still replaces the one file that it names, as `curl -o` does.

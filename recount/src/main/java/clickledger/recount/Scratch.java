@@ -9,13 +9,28 @@ import java.util.stream.Stream;
 
 /** A new folder for working files, deleted with all that it holds on closing. */
 public final class Scratch implements AutoCloseable {
+    private static final String PREFIX = "recount-";
+
     private final Path folder;
 
     public Scratch(Path parent) {
         try {
-            folder = Files.createTempDirectory(Files.createDirectories(parent), "recount-");
+            folder = Files.createTempDirectory(Files.createDirectories(parent), PREFIX);
         } catch (IOException e) {
             throw new UncheckedIOException("can't make a working folder in " + parent, e);
+        }
+    }
+
+    /** Deletes the working folders that an ended process left in a folder, and nothing else there. */
+    public static void deleteLeftovers(Path parent) {
+        if (!Files.isDirectory(parent)) {
+            return;
+        }
+        try (Stream<Path> entries = Files.list(parent)) {
+            entries.filter(entry -> entry.getFileName().toString().matches(PREFIX + "\\d+"))
+                    .forEach(Scratch::delete);
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't list " + parent, e);
         }
     }
 

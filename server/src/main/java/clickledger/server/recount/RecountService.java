@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class RecountService implements AutoCloseable {
     private record Job(CompletableFuture<Result> result) {}
 
+    private static final String FINDINGS = "findings";
     private static final Logger LOG = LoggerFactory.getLogger(RecountService.class);
     private static final long ANSWER_WITHIN_MS = 2000;
     private static final long KEEP_RESULT_MS = 60_000;
@@ -62,14 +63,15 @@ public final class RecountService implements AutoCloseable {
     /** Used by the worker alone. */
     private final Map<ShardId, ShardRecount> recounts = new HashMap<>();
 
-    /** Empties the scratch folder, which must be its own. */
+    /** Deletes what an earlier run left in the scratch folder. */
     public RecountService(ClusterSpec spec, LocalArchives archives, Limits limits, Path scratch) {
         this.spec = spec;
         this.archives = archives;
         this.limits = limits;
         this.scratch = scratch;
-        this.findings = new FindingLists(scratch.resolve("findings"), limits, this::newRecount);
-        Scratch.delete(scratch);
+        this.findings = new FindingLists(scratch.resolve(FINDINGS), limits, this::newRecount);
+        Scratch.delete(scratch.resolve(FINDINGS));
+        Scratch.deleteLeftovers(scratch);
     }
 
     /** Starts answering the control shard's requests, with the node's settings. */
