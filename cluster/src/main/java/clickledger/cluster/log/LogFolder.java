@@ -4,7 +4,7 @@ import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
-import clickledger.raft.Stored;
+import clickledger.raft.Entry;
 import clickledger.raft.Write;
 import java.io.IOException;
 import java.util.Comparator;
@@ -20,23 +20,29 @@ public record LogFolder(Disk disk, String path) {
 
     private static final String ORIGIN = "raft-meta";
 
+    /** Gives entries one at a time, so that they need not all be in memory. */
+    public interface EntrySource {
+        Entry next() throws IOException;
+    }
+
     /** Makes an empty log, in one durable step. */
     public void create(MemberId self, Base base) throws IOException {
         create(new LogRecord.Start(self, 0, Runs.NONE, Write.Ballot.NONE, base, base.index() + 1));
     }
 
     /**
-     * Makes a log that holds what another kind of log did, and that covers {@code mark}. It takes several steps, so the folder
-     * should be given its name afterwards. Each payload is loaded once.
+     * Makes a log that holds what another kind of log did, and that ends at {@code mark}. It takes several steps, so the folder
+     * should be given its name afterwards.
      */
-    public void adopt(MemberId self, Stored stored, Mark mark) throws IOException {
-        Runs before = Runs.NONE.extendedTo(
-                new Mark(mark.run(), mark.count() - stored.entries().size()));
-        long firstIndex = stored.base().index() + 1;
-        LogRecord.Start origin = new LogRecord.Start(self, 0, before, stored.ballot(), stored.base(), firstIndex);
+    public void adopt(MemberId self, Write.Ballot ballot, Base base, long entryCount, EntrySource entries, Mark mark)
+            throws IOException {
+        Runs before = Runs.NONE.extendedTo(new Mark(mark.run(), mark.count() - entryCount));
+        LogRecord.Start origin = new LogRecord.Start(self, 0, before, ballot, base, base.index() + 1);
         create(origin);
         try (LogWriter writer = new LogWriter(this, new LogState(origin), mark.run(), SEGMENT_BYTES, _ -> {})) {
-            writer.write(new Write.Entries(firstIndex, stored.entries()));
+            for (long index = base.index() + 1; index <= base.index() + entryCount; index++) {
+                writer.write(new Write.Entries(index, List.of(entries.next())));
+            }
             writer.sync();
         }
     }

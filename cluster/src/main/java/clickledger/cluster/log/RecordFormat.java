@@ -27,6 +27,23 @@ final class RecordFormat {
     /** Where a command's payload begins in its record. */
     static final int PAYLOAD_OFFSET = HEAD_BYTES + 2 * Long.BYTES;
 
+    static final SegmentScan.Framing FRAMING = new SegmentScan.Framing() {
+        @Override
+        public int headBytes() {
+            return HEAD_BYTES;
+        }
+
+        @Override
+        public long end(byte[] file, int start) {
+            return RecordFormat.end(file, start);
+        }
+
+        @Override
+        public boolean isSound(byte[] file, int start) {
+            return RecordFormat.isSound(file, start);
+        }
+    };
+
     /** "CLOG", with which a {@link LogRecord.Start}'s body begins. The version follows, and holds for the whole file. */
     private static final int FORMAT_ID = 0x434C4F47;
 

@@ -41,7 +41,7 @@ public final class SmallFile {
         try {
             return read(disk, path, version, type);
         } catch (DamagedFileException e) {
-            LOG.warn("{}; it is made anew", e.getMessage());
+            LOG.warn("{}; it counts as missing", e.getMessage());
             return Optional.empty();
         }
     }
