@@ -95,3 +95,61 @@ fdatasync(current/log_inprogress_14)
 fsync(current)
 fdatasync(current/log_inprogress_14)
 ```
+
+## Marks that count records (2027-01-06)
+
+One mark a shard had three faults. A start of all nodes without their data volumes overwrote every mark, and the intact disks were
+refused when they came back: the cluster was gone. A replaced machine that booted again became the newest incarnation at its
+peers, and its replacement dropped all its logs at the next restart. And by reading, a mark held an index but not that entry's
+term, so an old disk with an equally long, conflicting tail passed.
+
+This time the rules were searched before they were built. The model was one node that pipelines writes, truncates, crashes at any
+step, and starts from an empty disk, an old copy or its intact disk, against any leaders. It had two properties: a disk that lacks
+a promise is never believed, and an intact one always is.
+
+| rule | what goes wrong | the test in `MarksTest` |
+|---|---|---|
+| One mark a node, and another incarnation is refused | An empty start overwrites it, and the intact disk is refused | `anEmptyStartOfEveryNode…` |
+| One mark a node, and another incarnation is believed | After an empty start an old copy passes | `anEmptyStartLetsNoOldCopyPass` |
+| A mark of term and index | With pipelining, an append's mark lands after a later truncation, and an intact disk is refused | `noPowerCutDuringPipelined…` |
+| A count with no run id | A restored machine runs on to the same count | `aRestoredMachineThatRunsOn…` |
+| Marks by timer | An old copy passes | `aCopyThatLacksOnlyTheLast…` |
+| No mark at a start | A vote is synced, the node dies before marking it, grants it again with no write, and an old copy passes. 30,000 random seeds missed this | `aStartMarksWhatTheLastRun…` |
+| A replica that is made again reuses its incarnation | Two histories | `aReplicaThatIsMadeAgain…` |
+| **A run id and a count of records, for each log** | Nothing in 6.6 million states, nor in 5.6 million with a peer and marks that go back | |
+
+The search covered up to three terms, logs of two entries, three writes in flight and three faults. It left out trimming and torn
+records, which `LogCrashTest` covers on the real code.
+
+What the model didn't decide:
+
+- **A run begins with its first record, not at the start.** A start then writes nothing to the data disk, so a full disk still
+  opens, and a node that crashes before it writes adds no run.
+- **The list of runs ends at 1,000.** Each segment repeats it. Refusing the mark of a forgotten run would end a shard whose two
+  nodes restarted all night while the third was away, so such a mark is believed. An old copy would have to be believed for 1,000
+  starts to gain from that.
+- **Marks are never deleted**, not even with their log. An old copy of a removed voter could otherwise make a majority with
+  another member that missed the removal. They cost 64 bytes an incarnation.
+- **A peer's objection is stored beside the node's own mark, not over it.** Unstored, the next start would take the log back while
+  that peer is away. Stored over it, what the old copy had promised since would be forgotten.
+- **A log that was set aside can return.** Treating an I/O error as damage ends the endless restarts on a bad sector, but a storage
+  network that fails for a moment would then cost every node its vote. So a newcomer that no leader takes in rereads its
+  predecessor, after 2 s and then ever more rarely. Both logs are sound members, so preferring either is safe.
+
+### Founding
+
+| rule | what goes wrong |
+|---|---|
+| A majority knows the disk as its node's first | Two histories |
+| All fellows are blank now | Two histories: a node's second disk founds with a fellow that is slow |
+| All fellows know it as the first, and the incarnations derive from the cluster's id (0.2.0) | If every folder is fresh, disks of two foundings take each other for one group |
+| All founders have recorded the same list, whose random ids are the voters | Safe in all 13,871 states. But if A has founded and C is replaced before it has answered B, B waits for ever, and A has no majority |
+| **The same, and a node takes the word of one that knows of the agreement** | Neither fault in 75,965 states |
+
+[founding.py](experiments/founding.py) searches the last two, with three nodes and two faults. `FoundingTest` scripts each row.
+
+### Marks of 0.2.0
+
+An old mark is a ballot and an index, which no single count can order. Their sum misses an old copy with a long uncommitted tail.
+Ballot first and index second misses only a copy with a later ballot and fewer entries, so that was chosen for the peers' marks.
+A node's own old marks are kept as they are and checked exactly, since the data volume may be missing at the upgrade's first start.

@@ -98,3 +98,24 @@ All three of 0.1.0's late bugs were races that whole-node fault tests met only n
 that change leader or voters several times a second, under lost, late and repeated messages. It catches a planted commit by a minority.
 It missed a planted read without a majority until half of its faults were aimed at the leader. Ratis's threads keep it from being seeded.
 Three runs of 1,000 faults, from before that change of aim, went through 1,255 leaders and 275,000 entries with no violation.
+
+## A format of our own (2027-01-06)
+
+With Ratis gone, nothing held the log to its format: a vote file without a checksum, and truncations that renamed and deleted
+files. [Marks that count records](disk-identity.md#marks-that-count-records-2027-01-06) need a log whose count never falls, so
+ballots, truncations, resets and trims became records. A vote now shares a sync with the entries around it, where it took a file,
+a rename and three syncs. Direct I/O, the zeros ahead and the rule for a torn tail stayed.
+
+| question | options | choice |
+|---|---|---|
+| What happens to a torn tail | Cut it off and append; or begin a new segment | A new segment for each run. Its first record says how many records came before, so the torn bytes are never read as damage. Recovery changes nothing, and a log that is not believed is kept exactly as it was found |
+| A checksum for the length | It would tell a flipped length at once | No. A sector that was half written with a record's head would read as damage. Undoing each of 40 possible flips still works |
+| Zeros at a record's edge | A length begins with zero bytes, and one checksum in 256 ends in one. At a sector's border, a flipped record would pass for a torn one | The first and last byte of a record are never zero |
+| A thread for each log | 0.2.0 had one | One batch at a time goes to a shared pool. The seeded simulation can run that, and it is still one hand-off each way |
+| Damage that the checkpoint covers | Always a new incarnation, which is simpler | Trim past it, as 0.2.0 did. A cluster of one node has nobody to be swapped in by |
+| What is damage | Every failed read; or only what the system calls an I/O error | The second, by the error's text, since Java gives no number. Taking a shortage of descriptors for damage would cost all nodes their votes under one flood |
+
+`LogCrashTest` runs random ballots, appends, truncations, resets and trims over three starts, and ends them at every step in turn,
+in four ways: a power cut that tears sectors, a kill, a kill with a power cut after the next start, and a full disk.
+`PhysicalLogTest` flips every bit and tries every cut. One limit remains from 0.2.0: a flipped bit in a record that holds a whole
+sector of zeros reads as a torn write, and only the mark shows it.
