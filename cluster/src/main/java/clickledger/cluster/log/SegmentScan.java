@@ -41,7 +41,8 @@ public record SegmentScan(List<Integer> starts, Tail tail) {
         List<Integer> starts = new ArrayList<>();
         for (int start = firstStart; !isZeros(file, start, file.length); start = (int) framing.end(file, start)) {
             if (!framing.isSound(file, start)) {
-                boolean unfinished = hasGap(file, start, framing.end(file, start)) && !hasFlippedHead(file, start, framing);
+                boolean unfinished =
+                        hasGap(file, start, framing.end(file, start)) && !hasFlippedHead(file, start, framing);
                 return new SegmentScan(starts, unfinished ? Tail.UNFINISHED : Tail.DAMAGED);
             }
             starts.add(start);

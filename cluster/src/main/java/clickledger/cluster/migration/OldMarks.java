@@ -81,9 +81,8 @@ final class OldMarks {
         List<ShardMark> marks = testimony.marks();
         for (int i = 0; i < marks.size(); i++) {
             ShardMark known = marks.get(i);
-            boolean succeeded = marks.stream()
-                    .skip(i + 1L)
-                    .anyMatch(later -> later.shard().equals(known.shard()));
+            boolean succeeded =
+                    marks.stream().skip(i + 1L).anyMatch(later -> later.shard().equals(known.shard()));
             Mark mark = succeeded ? Mark.UNREACHABLE : known.mark().translated();
             notes.add(note(testimony.node(), known.shard(), known.mark(), mark));
         }

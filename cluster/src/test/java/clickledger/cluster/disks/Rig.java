@@ -90,14 +90,14 @@ public final class Rig {
         cutLinks.add(List.of(from.id, to.id));
     }
 
-    void isolate(Node node) {
+    public void isolate(Node node) {
         nodes.forEach(other -> {
             cut(node, other);
             cut(other, node);
         });
     }
 
-    void heal() {
+    public void heal() {
         cutLinks.clear();
     }
 
@@ -119,7 +119,7 @@ public final class Rig {
         return waitedMs;
     }
 
-    <T> T await(CompletableFuture<T> outcome) {
+    public <T> T await(CompletableFuture<T> outcome) {
         runUntil(outcome::isDone);
         return outcome.join();
     }
@@ -199,7 +199,7 @@ public final class Rig {
             return log.self();
         }
 
-        Node append() {
+        public Node append() {
             return write(entryAt(nextIndex, 1));
         }
 
