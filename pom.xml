@@ -34,7 +34,6 @@
     <test.forks>0.125C</test.forks>
     <duckdb.version>2.0.0.1</duckdb.version>
     <parquet.version>1.18.2</parquet.version>
-    <ratis.version>3.3.0</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
 

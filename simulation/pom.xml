@@ -27,10 +27,25 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>clickledger</groupId>
+      <artifactId>clickledger-cluster</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <slf4j.provider>clickledger.simulation.world.Logs</slf4j.provider>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
       <!-- The fault tests plant the same bugs in real nodes. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -24,6 +24,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;

@@ -1,9 +1,12 @@
 package clickledger.simulation;
 
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.outbox.HoldBatches;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
@@ -14,14 +17,28 @@ import java.util.function.Consumer;
 
 /** Strikes at random. Each schedule draws its own mix, since rare bugs need some faults without the others. */
 final class Faults {
+    private static final long DAY_MS = 86_400_000;
     private static final long[] SKEWS_MS = {900, -900, 5000, -5000, 172_800_000, -172_800_000};
-    private static final List<String> STEPS =
-            List.of("writes", "wrote", "deletes", "saves", "saved", "fetched", "proposed", "control-0", "Segment");
+    private static final List<String> STEPS = List.of(
+            "writes",
+            "wrote",
+            "deletes",
+            "saves",
+            "saved",
+            "fetched",
+            "proposed",
+            "control-0",
+            "Segment",
+            "disk: sync",
+            "disk: write",
+            "disk: did",
+            "marks");
 
     private final World world;
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final List<Runnable> mix = new ArrayList<>();
+    private DiskFaults disks;
     private boolean skewed;
     private boolean healed;
 
@@ -29,6 +46,7 @@ final class Faults {
         this.world = world;
         scheduler = world.scheduler();
         random = scheduler.random();
+        disks = new DiskFaults(world, 0, this::soon);
     }
 
     void start() {
@@ -40,11 +58,21 @@ final class Faults {
                 this::isolate,
                 this::cutOneWay,
                 this::changeLeader,
-                this::emptyDisk,
+                this::cutAtRandom,
                 this::skewClock,
+                this::leapAllClocks,
                 this::lowDisk,
+                this::slowDisk,
                 this::stepOfABackup);
         all.stream().filter(_ -> scheduler.chance(0.6)).forEach(mix::add);
+        boolean moving = world.nodes().size() > 3 && scheduler.chance(0.6);
+        if (moving) {
+            mix.add(this::moveReplicas);
+        }
+        disks = new DiskFaults(world, world.nodes().size() == 5 && !moving ? 2 : 1, this::soon);
+        disks.all().stream()
+                .filter(_ -> scheduler.chance(0.25))
+                .forEach(fault -> mix.add(() -> fault.accept(anyNode())));
         world.network().setTrouble(pick(List.of(0.0, 0.002, 0.02, 0.1)));
         strike(pick(List.of(600, 2000, 5000)));
     }
@@ -53,12 +81,29 @@ final class Faults {
         healed = true;
         world.network().heal();
         world.network().setTrouble(0);
+        disks.heal();
         for (Node node : world.nodes()) {
-            node.crashWhen(_ -> false);
+            node.crashWhen(null);
             node.skewClock(0);
             node.setDiskLow(false);
+            node.setDiskSlow(false);
             node.resume();
             node.start();
+        }
+    }
+
+    /** Waits until every replica is where the roster wants it, and serves from a sound disk. */
+    void awaitRecovery() {
+        scheduler.runUntil(world.network()::holdsNothingBack, Inspector.PATIENCE_MS);
+        long deadlineMs = scheduler.nowMs() + Inspector.PATIENCE_MS;
+        while (!disks.isOver()
+                || !world.nodes().stream().allMatch(Node::ready)
+                || !world.groups().stream().allMatch(Group::isPlaced)) {
+            scheduler.check(
+                    scheduler.nowMs() < deadlineMs,
+                    Invariant.LIVE_AFTER_HEALING,
+                    () -> "the replicas never recover: " + world.groups());
+            scheduler.runFor(200);
         }
     }
 
@@ -82,7 +127,7 @@ final class Faults {
         node.crashWhen(step -> {
             boolean now = step.contains(kind) && scheduler.chance(0.3);
             if (now) {
-                node.crashWhen(_ -> false);
+                node.crashWhen(null);
                 soon(node::start);
             }
             return now;
@@ -112,15 +157,36 @@ final class Faults {
 
     private void changeLeader() {
         Group group = pick(List.copyOf(world.groups()));
-        group.elect(pick(group.members()));
+        group.passLeadTo(pick(group.members()));
     }
 
-    /** Never more than a minority at a time, which is what the product promises to survive. */
-    private void emptyDisk() {
-        long unsound = world.nodes().stream().filter(node -> !node.sound()).count();
-        if (unsound < (world.nodes().size() - 1) / 2) {
-            forAWhile(Node::emptyDisk, Node::start);
+    private void cutAtRandom() {
+        for (Node from : world.nodes()) {
+            world.nodes().stream()
+                    .filter(to -> to.id() != from.id() && scheduler.chance(0.3))
+                    .forEach(to -> world.network().cut(from.id(), to.id()));
         }
+        soon(world.network()::heal);
+    }
+
+    private void moveReplicas() {
+        RosterChange change = scheduler.chance(0.3)
+                ? new RosterChange.SetReplicas(3 + random.nextInt(world.nodes().size() - 2))
+                : new RosterChange.Assign(anyNode().id(), pick(List.of(Roster.Duty.DRAINED, Roster.Duty.ACTIVE)));
+        scheduler.trace(() -> "the operator asks for " + change);
+        var _ = world.outside().callLeader(ShardId.CONTROL, change, 1000);
+    }
+
+    private void stepOfABackup() {
+        ShardId shard = pick(world.spec().allShards());
+        if (shard.kind() == ShardId.Kind.CLICK) {
+            var _ = world.outside().callLeader(shard, new HoldBatches(random.nextInt(5000)), 1000);
+        }
+        var _ = world.outside().callLeader(shard, new SaveCheckpoint(), 1000);
+    }
+
+    private void slowDisk() {
+        forAWhile(node -> node.setDiskSlow(true), node -> node.setDiskSlow(false));
     }
 
     /** One at a time: a majority of wrong clocks that agree can't be told from right ones. */
@@ -134,16 +200,20 @@ final class Faults {
         }
     }
 
-    private void lowDisk() {
-        forAWhile(node -> node.setDiskLow(true), node -> node.setDiskLow(false));
+    /** The time server is wrong for a moment. */
+    private void leapAllClocks() {
+        if (!skewed && world.nodes().stream().allMatch(Node::ready)) {
+            skewed = true;
+            world.nodes().forEach(node -> node.skewClock(3 * DAY_MS));
+            soon(() -> {
+                world.nodes().forEach(node -> node.skewClock(0));
+                skewed = false;
+            });
+        }
     }
 
-    private void stepOfABackup() {
-        ShardId shard = pick(world.spec().allShards());
-        if (shard.kind() == ShardId.Kind.CLICK) {
-            world.outside().callLeader(shard, new HoldBatches(random.nextInt(5000)), 1000);
-        }
-        world.outside().callLeader(shard, new SaveCheckpoint(), 1000);
+    private void lowDisk() {
+        forAWhile(node -> node.setDiskLow(true), node -> node.setDiskLow(false));
     }
 
     private void forAWhile(Consumer<Node> begin, Consumer<Node> end) {

@@ -37,6 +37,17 @@ record Inspector(World world) {
                 wanted);
     }
 
+    /** Has the lead passed to the member, as often as it takes. */
+    <R> R askAsLeader(Member member, Request<R> request) {
+        return poll(
+                member.shard() + " on node " + member.node().id() + " " + request,
+                () -> {
+                    world.group(member.shard()).passLeadTo(member);
+                    return world.outside().callReplica(member.node().id(), member.shard(), request, TIMEOUT_MS);
+                },
+                _ -> true);
+    }
+
     void check(boolean holds, Invariant invariant, Supplier<String> detail) {
         world.scheduler().check(holds, invariant, detail);
     }

@@ -1,7 +1,6 @@
 package clickledger.simulation;
 
 import static clickledger.simulation.world.Invariant.COUNTED_EXACTLY_ONCE;
-import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 import static clickledger.simulation.world.Invariant.REPLICAS_AGREE;
 import static clickledger.simulation.world.Invariant.REVISIONS_ARE_ONLY_APPENDED;
 import static clickledger.simulation.world.Invariant.WATERMARK_IS_TRUE;
@@ -64,17 +63,11 @@ final class LedgerAudit {
     private List<LedgerEntry> agreedEntries(Group group) {
         List<LedgerEntry> agreed = null;
         for (Member member : group.members()) {
-            boolean leads =
-                    inspector.world().scheduler().runUntil(() -> group.passLeadTo(member), Inspector.PATIENCE_MS);
-            inspector.check(
-                    leads, LIVE_AFTER_HEALING, () -> "node " + member.node().id() + " never catches up");
             List<LedgerEntry> own = new ArrayList<>();
             for (long advertiserId = 1; advertiserId <= Readers.ADVERTISERS; advertiserId++) {
                 if (inspector.world().spec().ledgerShardOf(advertiserId).equals(group.shard())) {
                     ReadEntries all = new ReadEntries(advertiserId, null, TimeRange.ALL, null, Readers.EVERYTHING);
-                    own.addAll(inspector
-                            .await(group.shard(), member, all, _ -> true)
-                            .entries());
+                    own.addAll(inspector.askAsLeader(member, all).entries());
                 }
             }
             agreed = agreed == null ? own : agreed;

@@ -1,15 +1,21 @@
 package clickledger.simulation;
 
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.runs.PackedRunStore;
 import clickledger.storage.verdicts.RunVerdictStore;
+import java.util.Map;
 
 /** The real replicas on the real storage code, with limits so small that a few clicks reach every one of them. */
 final class Product {
@@ -33,6 +39,21 @@ final class Product {
             case CLICK -> clicks(context.node(), archive).open(context, checkpoint);
             case LEDGER -> ledger.open(context, checkpoint);
             case CONTROL -> new ControlReplica(context, checkpoint);
+        };
+    }
+
+    /** Gives the control shard the roster too, so that it moves replicas. */
+    static Replica.Factory withRoster(Replica.Factory others, Roster founding) {
+        return new Replica.Factory() {
+            @Override
+            public Replica open(ReplicaContext context, Checkpoint checkpoint) {
+                return context.shard().equals(ShardId.CONTROL)
+                        ? new ControlReplica(
+                                context,
+                                checkpoint,
+                                Map.of("roster", (control, saved) -> new RosterKeeper(control, saved, founding)))
+                        : others.open(context, checkpoint);
+            }
         };
     }
 

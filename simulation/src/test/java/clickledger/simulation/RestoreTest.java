@@ -89,8 +89,7 @@ class RestoreTest {
                     : Long.MAX_VALUE;
             Optional<Disk> saved = world.group(shard).members().stream()
                     .map(Member::disk)
-                    .filter(disk ->
-                            disk.checkpoint() != null && disk.checkpoint().index() >= index)
+                    .filter(disk -> disk.isWhole() && disk.checkpoint().index() >= index)
                     .findFirst();
             if (saved.isPresent()) {
                 return saved.get().backUp();

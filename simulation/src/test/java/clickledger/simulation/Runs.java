@@ -9,9 +9,10 @@ import java.util.function.Function;
 
 /** Runs many single-threaded simulations side by side, and names each one that fails. */
 final class Runs {
-    private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+    private static final int THREADS = Integer.getInteger(
+            "simulation.threads", Math.min(16, Runtime.getRuntime().availableProcessors()));
     private static final int FAILURES_SHOWN = 20;
-    private static final int LINE_CHARS = 400;
+    private static final int LINE_CHARS = 3000;
 
     private Runs() {}
 

@@ -128,8 +128,7 @@ final class Schedule {
     long sealAll() {
         boolean answered = scheduler.runUntil(writers::allAnswered, Inspector.PATIENCE_MS);
         scheduler.check(answered, LIVE_AFTER_HEALING, () -> "a write is never confirmed");
-        // A lost request may still arrive, for as long as the network holds messages.
-        scheduler.runUntil(world.network()::holdsNothingBack, Inspector.PATIENCE_MS);
+        faults.awaitRecovery();
         BillingCalendar calendar = world.spec().calendar();
         int lastPeriod = calendar.periodOf(time.nowMs() + DAY_MS / 24);
         long endMs = calendar.cutMs(lastPeriod);

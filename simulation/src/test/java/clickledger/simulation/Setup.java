@@ -3,6 +3,7 @@ package clickledger.simulation;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Replica;
+import clickledger.simulation.world.World;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -58,8 +59,14 @@ record Setup(ClusterSpec spec, int nodes, boolean miscounting, int clickIds) {
         return new Setup(spec, 3, miscounting, clickIds);
     }
 
+    static ClusterSpec oneShardOfEachKind() {
+        return new ClusterSpec(
+                "simulated", CREATED_MS, true, CALENDARS.getFirst(), "USD", 2, 1, 1, ClusterSpec.Salting.HOT, 1, 16);
+    }
+
     Replica.Factory replicas() {
-        return miscounting ? PlantedBug.DELTAS_COUNT_TWICE.in(Product.replicas()) : Product.replicas();
+        Replica.Factory real = Product.withRoster(Product.replicas(), World.founding(spec, nodes));
+        return miscounting ? PlantedBug.DELTAS_COUNT_TWICE.in(real) : real;
     }
 
     private static <T> T pick(SplittableRandom random, List<T> from) {

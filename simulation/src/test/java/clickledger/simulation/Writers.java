@@ -8,6 +8,7 @@ import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -70,7 +71,11 @@ final class Writers {
             if (failure == null) {
                 unanswered--;
                 for (int i = 0; i < delivery.size(); i++) {
-                    confirmed.add(new Truth.Judged(delivery.get(i), stored.stampMs(), stored.status(i)));
+                    if (stored.status(i) == ItemStatus.EARLY) {
+                        certainlyNotStored.add(delivery.get(i));
+                    } else {
+                        confirmed.add(new Truth.Judged(delivery.get(i), stored.stampMs(), stored.status(i)));
+                    }
                 }
                 return;
             }

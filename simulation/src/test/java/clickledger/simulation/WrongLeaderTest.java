@@ -9,6 +9,7 @@ import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Interposer;
 import clickledger.storage.archive.ParquetArchive;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -46,6 +46,8 @@ class LayeringTest {
     void eachModuleUsesOnlyThoseBelowIt() {
         layeredArchitecture()
                 .consideringOnlyDependenciesInLayers()
+                .layer("raft")
+                .definedBy("clickledger.raft..")
                 .layer("core")
                 .definedBy("clickledger.core..")
                 .layer("storage")
@@ -64,6 +66,8 @@ class LayeringTest {
                 .definedBy("clickledger.bench.rig..")
                 .layer("cli")
                 .definedBy("clickledger.cli..")
+                .whereLayer("raft")
+                .mayNotAccessAnyLayer()
                 .whereLayer("core")
                 .mayNotAccessAnyLayer()
                 .whereLayer("storage")
@@ -71,7 +75,7 @@ class LayeringTest {
                 .whereLayer("recount")
                 .mayNotAccessAnyLayer()
                 .whereLayer("cluster")
-                .mayOnlyAccessLayers("core", "storage")
+                .mayOnlyAccessLayers("raft", "core", "storage")
                 .whereLayer("server")
                 .mayOnlyAccessLayers("core", "storage", "recount", "cluster")
                 .whereLayer("client")
@@ -92,17 +96,6 @@ class LayeringTest {
                         (JavaAccess<?> access) -> OUTSIDE_WORLD
                                 .matcher(access.getTarget().getFullName())
                                 .matches()))
-                .check(PRODUCT);
-    }
-
-    @Test
-    void onlyTheClusterModuleKnowsRatis() {
-        noClasses()
-                .that()
-                .resideOutsideOfPackage("clickledger.cluster..")
-                .should()
-                .dependOnClassesThat()
-                .resideInAPackage("org.apache.ratis..")
                 .check(PRODUCT);
     }
 
@@ -136,7 +129,12 @@ class LayeringTest {
     private static GivenClassesConjunction deterministicClasses() {
         return noClasses()
                 .that()
-                .resideInAnyPackage("clickledger.core..", "clickledger.storage..")
+                .resideInAnyPackage(
+                        "clickledger.raft..",
+                        "clickledger.core..",
+                        "clickledger.storage..",
+                        "clickledger.cluster.group..",
+                        "clickledger.cluster.log..")
                 .and()
                 .resideOutsideOfPackage("clickledger.storage.disk..");
     }

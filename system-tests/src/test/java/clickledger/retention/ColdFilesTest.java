@@ -9,6 +9,7 @@ import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.faults.rig.Disks;
 import clickledger.server.node.Node;
 import clickledger.support.EmbeddedCluster;
 import java.io.IOException;
@@ -19,7 +20,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.ratis.util.FileUtils;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,8 +118,8 @@ class ColdFilesTest {
     void aNodeThatLosesBothDisksGetsItsColdFilesBack() throws IOException {
         NodeConfig config = cluster.config(3);
         cluster.stop(3);
-        FileUtils.deleteFully(config.dataDir());
-        FileUtils.deleteFully(cold("node-3"));
+        Disks.empty(config.dataDir());
+        Disks.empty(cold("node-3"));
 
         cluster.start(3);
 

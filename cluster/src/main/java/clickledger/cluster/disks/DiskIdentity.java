@@ -3,8 +3,6 @@ package clickledger.cluster.disks;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
-import clickledger.cluster.config.Setting;
-import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
@@ -38,7 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class DiskIdentity {
     private static final Logger LOG = LoggerFactory.getLogger(DiskIdentity.class);
     private static final long UPKEEP_MS = 1000;
-    private static final int MIN_SEGMENT_BYTES = 4 << 10;
 
     private final NodeConfig config;
     private final Machine machine;
@@ -60,9 +57,7 @@ public final class DiskIdentity {
             throws IOException {
         this.config = config;
         this.machine = machine;
-        // Only whole segments are trimmed.
-        segmentBytes =
-                Math.clamp(config.settings().get(Setting.LOG_KEEP) / 4, MIN_SEGMENT_BYTES, LogFolder.SEGMENT_BYTES);
+        segmentBytes = machine.logSegmentBytes();
         loop = machine.loop();
         label = DiskLabel.readOrCreate(config, machine.data(), randomId(machine));
         marks = new MarkFile(machine.config(), MarkFile.OWN);

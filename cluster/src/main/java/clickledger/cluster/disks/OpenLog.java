@@ -45,6 +45,11 @@ final class OpenLog implements PhysicalLog.Witnesses {
     }
 
     @Override
+    public void heard(MemberId member, Mark mark) {
+        vouching.advance(new MarkFile.Key(member.node(), stored.shard(), member.incarnation()), mark);
+    }
+
+    @Override
     public void disown() {
         stored.disown(self);
     }

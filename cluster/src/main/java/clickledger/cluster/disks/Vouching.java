@@ -84,6 +84,14 @@ final class Vouching {
         }
     }
 
+    /** Within one run, a higher count covers a lower. A mark of another run is left to {@link Attest}, which shows the runs. */
+    void advance(MarkFile.Key key, Mark offered) {
+        Mark known = peers.get(key);
+        if (offered.run() == known.run() && offered.count() > known.count()) {
+            peers.put(new MarkFile.Note(key, offered, false));
+        }
+    }
+
     void askSoon(int node) {
         if (aboutToAsk.add(node)) {
             long nowMs = loop.elapsedMs();

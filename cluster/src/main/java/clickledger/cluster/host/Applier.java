@@ -1,19 +1,25 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.raft.LogBase;
-import clickledger.cluster.raft.LogEntry;
-import clickledger.cluster.raft.RaftMember;
+import clickledger.cluster.group.Leadership;
+import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.log.LogPayload;
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.ReplicaLoop;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
+import clickledger.raft.Entry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,31 +35,30 @@ final class Applier {
     private static final long CONGESTED_PAUSE_MS = 5;
 
     private final RaftMember member;
-    private final ThreadLoop loop;
+    private final NodeLoop nodeLoop;
+    private final ReplicaLoop loop;
     private final Runnable onRoleChange;
     private final AtomicBoolean awake = new AtomicBoolean();
-    private final Map<Long, CompletableFuture<Object>> proposals = new LinkedHashMap<>();
+    private final Queue<Committed> unapplied = new ConcurrentLinkedQueue<>();
 
-    /** Those since the last checkpoint, and the one in force at it. */
-    private final TreeMap<Long, LogEntry.Configuration> configurations = new TreeMap<>();
+    /** A proposal is known by its payload's identity, which the log keeps. */
+    private final Map<LogPayload, CompletableFuture<Object>> proposals = new LinkedHashMap<>();
 
     private @Nullable Replica replica;
     private long appliedTerm = -1;
-    private long nextProposalId;
-    private volatile long appliedIndex = -1;
+    private volatile long appliedIndex;
 
     /** Present exactly while the replica has been told that it leads. */
     private volatile @Nullable ReadBarriers barriers;
 
-    Applier(RaftMember member, ThreadLoop loop, @Nullable LogBase base, Runnable onRoleChange) {
+    private record Committed(long index, Entry entry) {}
+
+    Applier(RaftMember member, NodeLoop nodeLoop, ReplicaLoop loop, long checkpointIndex, Runnable onRoleChange) {
         this.member = member;
+        this.nodeLoop = nodeLoop;
         this.loop = loop;
         this.onRoleChange = onRoleChange;
-        if (base != null) {
-            appliedIndex = base.index();
-            appliedTerm = base.term();
-            configurations.put(base.index(), new LogEntry.Configuration(base.term(), base.configuration()));
-        }
+        appliedIndex = checkpointIndex;
     }
 
     void begin(Replica opened) {
@@ -66,10 +71,15 @@ final class Applier {
         return appliedIndex;
     }
 
-    /** The term in which the replica leads, or -1. For any thread. */
+    /** The term in which the replica has been told that it leads, or -1. For any thread. */
     long leadingTerm() {
         ReadBarriers current = barriers;
         return current == null ? -1 : current.term();
+    }
+
+    /** For the node's loop. */
+    void add(long index, Entry entry) {
+        unapplied.add(new Committed(index, entry));
     }
 
     /** For any thread. */
@@ -80,15 +90,21 @@ final class Applier {
     }
 
     CompletableFuture<Object> propose(byte[] entry) {
-        if (entry.length > RaftMember.MAX_ENTRY_BYTES) {
-            throw new IllegalArgumentException("an entry of " + entry.length + " bytes is too large");
+        if (entry.length == 0 || entry.length > RaftMember.MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException("an entry can't have " + entry.length + " bytes");
         }
-        long proposalId = nextProposalId++;
-        if (barriers == null || !member.propose(leadingTerm(), proposalId, entry)) {
+        long term = leadingTerm();
+        if (term < 0) {
             return notLeader();
         }
+        LogPayload payload = new LogPayload(entry);
         CompletableFuture<Object> applied = new CompletableFuture<>();
-        proposals.put(proposalId, applied);
+        proposals.put(payload, applied);
+        Runnable refuse = () -> {
+            proposals.remove(payload);
+            applied.completeExceptionally(Leadership.notLeader());
+        };
+        nodeLoop.execute(() -> member.leadership().propose(term, payload, () -> loop.execute(refuse)));
         return applied;
     }
 
@@ -97,25 +113,15 @@ final class Applier {
         return current == null ? notLeader() : current.add();
     }
 
-    /** The place in the log of a checkpoint at {@code index}; nothing if no entry has been applied by then. */
-    Optional<LogBase> baseAt(long index) {
-        if (index > appliedIndex) {
-            return Optional.empty();
-        }
-        return Optional.ofNullable(configurations.floorEntry(index)).map(latest -> {
-            configurations.headMap(latest.getKey()).clear();
-            return new LogBase(
-                    latest.getValue().term(), index, latest.getValue().encoded());
-        });
-    }
-
     private void advance() {
         awake.set(false);
         if (replica == null) {
             return;
         }
+        // Read first: the entries that were committed before a change of role are in the queue by then.
+        RaftMember.Status status = member.status();
         long sliceEndMs = loop.elapsedMs() + SLICE_MS;
-        while (appliedIndex < member.commitIndex()) {
+        while (!unapplied.isEmpty()) {
             if (loop.elapsedMs() > sliceEndMs || loop.isStopped()) {
                 wake();
                 break;
@@ -124,46 +130,55 @@ final class Applier {
                 loop.schedule(CONGESTED_PAUSE_MS, this::wake);
                 break;
             }
-            apply(appliedIndex + 1);
+            apply(unapplied.remove());
         }
-        if (barriers != null && !member.leadership().leadsIn(leadingTerm())) {
+        if (barriers != null && !status.leadsIn(leadingTerm())) {
             resign();
         }
         // Every term begins with an entry, so a replica that has applied one of this term has all earlier ones.
-        if (barriers == null && member.leadership().leadsIn(appliedTerm)) {
-            barriers = new ReadBarriers(member, loop, appliedTerm, appliedIndex);
+        if (barriers == null && status.leadsIn(appliedTerm)) {
+            barriers = new ReadBarriers(this::readIndex, loop, appliedTerm, appliedIndex);
             LOG.info("{} leads in term {}", member.shard(), appliedTerm);
             replica().leadershipChanged(true);
             onRoleChange.run();
         }
     }
 
-    private void apply(long index) {
-        LogEntry entry = member.take(index);
+    private void apply(Committed next) {
+        Entry entry = next.entry();
         if (barriers != null && entry.term() != leadingTerm()) {
             resign();
         }
         appliedTerm = entry.term();
-        switch (entry) {
-            case LogEntry.Configuration configuration -> {
-                configurations.put(index, configuration);
-                appliedIndex = index;
-            }
-            case LogEntry.Fragment _ -> appliedIndex = index;
-            case LogEntry.Data data -> {
-                // Set first, because the replica may save a checkpoint of this entry from within apply.
-                appliedIndex = index;
-                Object result = replica().apply(index, data.bytes());
-                CompletableFuture<Object> proposal = proposals.remove(data.proposalId());
-                if (proposal != null) {
-                    proposal.complete(result);
-                }
+        // An empty command only holds a place in a migrated log.
+        if (entry instanceof Entry.Command(long _, LogPayload payload) && payload.sizeBytes() > 0) {
+            byte[] bytes = load(payload);
+            // Set first, because the replica may save a checkpoint of this entry from within apply.
+            appliedIndex = next.index();
+            Object result = replica().apply(next.index(), bytes);
+            CompletableFuture<Object> proposal = proposals.remove(payload);
+            if (proposal != null) {
+                proposal.complete(result);
             }
         }
+        appliedIndex = next.index();
         ReadBarriers current = barriers;
         if (current != null) {
-            current.applied(index);
+            current.applied(next.index());
         }
+    }
+
+    private byte[] load(LogPayload payload) {
+        try {
+            return payload.load();
+        } catch (IOException | DamagedFileException e) {
+            nodeLoop.execute(() -> member.fail(e));
+            throw new UncheckedIOException(new IOException("the log is unreadable", e));
+        }
+    }
+
+    private CompletableFuture<Long> readIndex(long term) {
+        return loop.adopt(Steps.done().thenComposeAsync(_ -> member.leadership().readIndex(term), nodeLoop));
     }
 
     private void resign() {
@@ -174,13 +189,13 @@ final class Applier {
         ended.end();
         List<CompletableFuture<Object>> open = new ArrayList<>(proposals.values());
         proposals.clear();
+
         Refusal unknown = new Refusal(Refusal.Code.UNKNOWN, "the leader changed before the write was confirmed");
         open.forEach(proposal -> proposal.completeExceptionally(unknown));
     }
 
     private <T> CompletableFuture<T> notLeader() {
-        return loop.adopt(
-                CompletableFuture.failedFuture(new Refusal(Refusal.Code.NOT_LEADER, "this replica does not lead")));
+        return loop.adopt(CompletableFuture.failedFuture(Leadership.notLeader()));
     }
 
     private Replica replica() {

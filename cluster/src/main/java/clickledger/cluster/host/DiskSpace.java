@@ -1,6 +1,6 @@
 package clickledger.cluster.host;
 
-import java.nio.file.Path;
+import clickledger.cluster.machine.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -8,13 +8,13 @@ import org.slf4j.LoggerFactory;
 final class DiskSpace {
     private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
 
-    private final Path dataDir;
+    private final Disk disk;
     private final long reserveBytes;
     private volatile long freeBytes;
     private volatile boolean low;
 
-    DiskSpace(Path dataDir, long reserveBytes) {
-        this.dataDir = dataDir;
+    DiskSpace(Disk disk, long reserveBytes) {
+        this.disk = disk;
         this.reserveBytes = reserveBytes;
     }
 
@@ -32,12 +32,11 @@ final class DiskSpace {
 
     /** It takes a tenth more to recover, so that trimming a log doesn't flip the answer back and forth. */
     void measure() {
-        freeBytes = dataDir.toFile().getUsableSpace();
+        freeBytes = disk.freeBytes();
         boolean lowNow = freeBytes < (low ? reserveBytes + reserveBytes / 10 : reserveBytes);
         if (lowNow != low) {
             LOG.warn(
-                    "{} has {} MiB free, and is {} disk.reserve",
-                    dataDir,
+                    "the data disk has {} MiB free, and is {} disk.reserve",
                     freeBytes >> 20,
                     lowNow ? "below" : "back above");
             low = lowNow;

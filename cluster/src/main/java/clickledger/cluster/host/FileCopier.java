@@ -1,94 +1,86 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.host.FileSource.Chunk;
+import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
-/** Copies files and checkpoints from a shard's other replicas. Its calls block. */
-record FileCopier(HostServices services, ShardId shard, FileStore store, IntConsumer pace) {
+/** Copies files and checkpoints from a shard's other replicas. It runs on the node's loop. */
+record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.Pace pace) {
     private static final long TIMEOUT_MS = 5000;
     private static final int CHUNKS_IN_FLIGHT = 6;
 
     /** A checkpoint, and the node that has its files. */
-    record Offer(int node, Manifest manifest) {}
+    record Offer(int node, StoredCheckpoint checkpoint) {}
 
-    /** The file appears only if it arrives whole and right. Otherwise this throws a {@link Refusal}. */
-    void copy(int node, FileRef file) {
-        CRC32C crc = new CRC32C();
-        ArrayDeque<CompletableFuture<Chunk>> inFlight = new ArrayDeque<>();
-        long askedBytes = 0;
-        try (FileStore.Sink sink = create(file.name())) {
-            while (askedBytes < file.sizeBytes() || !inFlight.isEmpty()) {
-                for (;
-                        askedBytes < file.sizeBytes() && inFlight.size() < CHUNKS_IN_FLIGHT;
-                        askedBytes += FileSource.CHUNK_BYTES) {
-                    inFlight.add(services.transport()
-                            .call(
-                                    node,
-                                    new FileSource.ReadChunk(shard, file, askedBytes, FileSource.CHUNK_BYTES),
-                                    TIMEOUT_MS));
-                }
-                byte[] bytes = inFlight.removeFirst().join().bytes();
-                crc.update(bytes);
-                sink.write(bytes);
-                pace.accept(bytes.length);
-            }
-            if ((int) crc.getValue() != file.crc32c()) {
-                services.transport().call(node, new FileSource.Suspect(shard, file.name()), TIMEOUT_MS);
-                throw new Refusal(Refusal.Code.NOT_FOUND, "node " + node + " has other bytes in " + file.name());
-            }
-            sink.finish();
-        } catch (CompletionException e) {
-            throw Refusal.of(e);
-        }
+    /** The file appears only if it arrives whole and right. If the source is at fault, this fails with a {@link Refusal}. */
+    CompletableFuture<Done> copy(int node, FileRef file) {
+        NodeLoop loop = services.loop();
+        return loop.blocking(() -> create(file.name())).thenCompose(sink -> {
+            Download download = new Download(node, file, sink);
+            CompletableFuture<Done> copied =
+                    Steps.repeat(download::isUnfinished, download::nextChunk).thenCompose(_ -> download.finish());
+            return Steps.andFinally(
+                    copied,
+                    () -> loop.blocking(() -> {
+                        sink.close();
+                        return Done.DONE;
+                    }));
+        });
     }
 
     /** Tries each replica in reach, {@code preferredNode} first, and says whether one had the file. */
-    boolean copyFromAny(FileRef file, int preferredNode) {
-        List<Integer> nodes = sources().stream()
-                .sorted(Comparator.comparing(node -> node != preferredNode))
-                .toList();
-        return nodes.stream().anyMatch(node -> tryCopy(node, file));
+    CompletableFuture<Boolean> copyFromAny(FileRef file, int preferredNode) {
+        CompletableFuture<Boolean> copied = CompletableFuture.completedFuture(false);
+        for (int node : sources().stream()
+                .sorted(Comparator.comparing(source -> source != preferredNode))
+                .toList()) {
+            copied = copied.thenCompose(done -> done ? CompletableFuture.completedFuture(true) : tryCopy(node, file));
+        }
+        return copied;
     }
 
     /** The newest checkpoint in reach, if it is at or past {@code minIndex}. */
-    Optional<Offer> newestCheckpoint(long minIndex) {
-        List<CompletableFuture<Offer>> offers = sources().stream()
-                .map(node -> services.transport()
-                        .call(node, new FileSource.ReadManifest(shard), TIMEOUT_MS)
-                        .thenApply(manifest -> new Offer(node, manifest)))
-                .toList();
-        return offers.stream()
-                .map(offer -> offer.exceptionally(_ -> null).join())
-                .filter(Objects::nonNull)
-                .filter(offer -> offer.manifest().index() >= minIndex)
-                .max(Comparator.comparingLong(offer -> offer.manifest().index()));
+    CompletableFuture<Optional<Offer>> newestCheckpoint(long minIndex) {
+        return Futures.each(sources(), this::offerOf)
+                .thenApply(offers -> offers.stream()
+                        .flatMap(Optional::stream)
+                        .filter(offer -> offer.checkpoint().index() >= minIndex)
+                        .max(Comparator.comparingLong(
+                                offer -> offer.checkpoint().index())));
     }
 
     /** Whether copying a checkpoint would make these files needless. */
-    boolean hasCheckpointWithout(List<FileRef> lost, long minIndex) {
+    CompletableFuture<Boolean> hasCheckpointWithout(List<FileRef> lost, long minIndex) {
         return newestCheckpoint(minIndex)
-                .filter(offer -> Collections.disjoint(offer.manifest().files(), lost))
-                // A part that this replica can't read may name any of them.
-                .filter(offer -> offer.manifest().files().stream()
-                        .allMatch(file -> CheckpointPart.namedByIfSound(store, file)
-                                .filter(named -> Collections.disjoint(named, lost))
-                                .isPresent()))
-                .isPresent();
+                .thenCompose(newest -> services.loop()
+                        .blocking(() -> newest.map(offer -> offer.checkpoint().files())
+                                .filter(files -> Collections.disjoint(files, lost))
+                                // A part that this replica can't read may name any of them.
+                                .filter(files -> files.stream()
+                                        .allMatch(file -> CheckpointPart.namedByIfSound(store, file)
+                                                .filter(named -> Collections.disjoint(named, lost))
+                                                .isPresent()))
+                                .isPresent()));
+    }
+
+    private CompletableFuture<Optional<Offer>> offerOf(int node) {
+        return ask(node, new FileSource.ReadCheckpoint(shard))
+                .handle((checkpoint, failure) ->
+                        failure == null ? Optional.of(new Offer(node, checkpoint)) : Optional.empty());
     }
 
     /** Only a leader reads archive files soon, and it writes its own. */
@@ -96,13 +88,16 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, IntCons
         return ArchiveNames.segmentOf(name).isPresent() ? store.createUncached(name) : store.create(name);
     }
 
-    private boolean tryCopy(int node, FileRef file) {
-        try {
-            copy(node, file);
-            return true;
-        } catch (Refusal _) {
-            return false;
-        }
+    private CompletableFuture<Boolean> tryCopy(int node, FileRef file) {
+        return copy(node, file)
+                .thenApply(_ -> true)
+                .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private <R> CompletableFuture<R> ask(int node, Request<R> request) {
+        return services.loop().adopt(services.transport().call(node, request, TIMEOUT_MS));
     }
 
     private List<Integer> sources() {
@@ -112,5 +107,49 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, IntCons
                         .anyMatch(replica -> replica.shard().equals(shard)))
                 .map(node -> node.member().id())
                 .toList();
+    }
+
+    private final class Download {
+        private final int node;
+        private final FileRef file;
+        private final FileStore.Sink sink;
+        private final CRC32C crc = new CRC32C();
+        private final ArrayDeque<CompletableFuture<FileSource.Chunk>> inFlight = new ArrayDeque<>();
+        private long askedBytes;
+
+        Download(int node, FileRef file, FileStore.Sink sink) {
+            this.node = node;
+            this.file = file;
+            this.sink = sink;
+        }
+
+        boolean isUnfinished() {
+            return askedBytes < file.sizeBytes() || !inFlight.isEmpty();
+        }
+
+        CompletableFuture<Done> nextChunk() {
+            for (;
+                    askedBytes < file.sizeBytes() && inFlight.size() < CHUNKS_IN_FLIGHT;
+                    askedBytes += FileSource.CHUNK_BYTES) {
+                inFlight.add(ask(node, new FileSource.ReadChunk(shard, file, askedBytes, FileSource.CHUNK_BYTES)));
+            }
+            return inFlight.removeFirst()
+                    .thenCompose(chunk -> services.loop().blocking(() -> write(chunk.bytes())))
+                    .thenCompose(pace::apply);
+        }
+
+        CompletableFuture<Done> finish() {
+            if ((int) crc.getValue() != file.crc32c()) {
+                services.transport().send(node, new FileSource.Suspect(shard, file.name()));
+                throw new Refusal(Refusal.Code.NOT_FOUND, "node " + node + " has other bytes in " + file.name());
+            }
+            return services.loop().blocking(sink::finish).thenApply(_ -> Done.DONE);
+        }
+
+        private int write(byte[] bytes) {
+            crc.update(bytes);
+            sink.write(bytes);
+            return bytes.length;
+        }
     }
 }

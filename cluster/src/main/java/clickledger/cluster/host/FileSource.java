@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.net.Transport;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
@@ -7,10 +9,8 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +19,18 @@ final class FileSource {
     /** Under half of the smallest heap region, or the collector would give each chunk a region of its own. */
     static final int CHUNK_BYTES = 480 << 10;
 
+    private static final int READERS = 4;
+    private static final int MAX_WAITING_READS = 256;
+
+    private final NodeLoop loop;
     private final Function<ShardId, @Nullable ReplicaKeeper> keepers;
 
-    @Format("files.read-manifest")
-    record ReadManifest(ShardId shard) implements Request<Manifest> {
+    // Confined to the loop.
+    private final ArrayDeque<CompletableFuture<Done>> waiting = new ArrayDeque<>();
+    private int readers;
+
+    @Format("files.read-checkpoint")
+    record ReadCheckpoint(ShardId shard) implements Request<StoredCheckpoint> {
         @Override
         public Lane lane() {
             return Lane.BULK;
@@ -44,50 +52,65 @@ final class FileSource {
     @Format("files.suspect")
     record Suspect(ShardId shard, String file) implements Request<Done> {}
 
-    private FileSource(Function<ShardId, @Nullable ReplicaKeeper> keepers) {
+    private FileSource(NodeLoop loop, Function<ShardId, @Nullable ReplicaKeeper> keepers) {
+        this.loop = loop;
         this.keepers = keepers;
     }
 
     static void serve(HostServices services, Function<ShardId, @Nullable ReplicaKeeper> keepers) {
-        FileSource source = new FileSource(keepers);
-        Executor readers = services.workers().copies();
-        services.transport()
-                .serve(
-                        ReadManifest.class,
-                        (_, read) -> CompletableFuture.supplyAsync(() -> source.manifest(read), readers));
-        services.transport()
-                .serve(ReadChunk.class, (_, read) -> CompletableFuture.supplyAsync(() -> source.chunk(read), readers));
-        services.transport().serve(Suspect.class, (_, suspect) -> {
+        FileSource source = new FileSource(services.loop(), keepers);
+        Transport transport = services.transport();
+        transport.serve(ReadCheckpoint.class, (_, read) -> CompletableFuture.completedFuture(source.checkpoint(read)));
+        transport.serve(
+                ReadChunk.class, (_, read) -> Steps.done().thenComposeAsync(_ -> source.inTurn(read), services.loop()));
+        transport.serve(Suspect.class, (_, suspect) -> {
             source.keeper(suspect.shard()).suspects.add(suspect.file());
-            return CompletableFuture.completedFuture(Done.DONE);
+            return Steps.done();
         });
     }
 
-    private Manifest manifest(ReadManifest read) {
-        Manifest manifest = keeper(read.shard()).folder.manifest();
-        if (manifest == null) {
+    private StoredCheckpoint checkpoint(ReadCheckpoint read) {
+        StoredCheckpoint checkpoint = keeper(read.shard()).folder.checkpoint();
+        if (checkpoint == null) {
             throw new Refusal(Refusal.Code.NOT_FOUND, read.shard() + " has no checkpoint here");
         }
-        return manifest;
+        return checkpoint;
+    }
+
+    private CompletableFuture<Chunk> inTurn(ReadChunk read) {
+        if (waiting.size() == MAX_WAITING_READS) {
+            throw new Refusal(Refusal.Code.OVERLOADED, "too many copies are being made from this node");
+        }
+        CompletableFuture<Done> turn = new CompletableFuture<>();
+        waiting.add(turn);
+        giveTurns();
+        return turn.thenCompose(_ -> loop.blocking(() -> chunk(read))).whenComplete((_, _) -> {
+            readers--;
+            giveTurns();
+        });
+    }
+
+    private void giveTurns() {
+        while (readers < READERS && !waiting.isEmpty()) {
+            readers++;
+            waiting.removeFirst().complete(Done.DONE);
+        }
     }
 
     private Chunk chunk(ReadChunk read) {
-        Path folder = keeper(read.shard()).folder.files();
-        Path path = folder.resolve(read.file().name()).normalize();
-        if (!folder.equals(path.getParent())) {
-            throw new Refusal(
-                    Refusal.Code.INVALID, "not a file name: " + read.file().name());
+        ReplicaKeeper keeper = keeper(read.shard());
+        FileRef file = read.file();
+        if (file.name().contains("/") || file.name().startsWith(".")) {
+            throw new Refusal(Refusal.Code.INVALID, "not a file name: " + file.name());
         }
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-            if (file.length() != read.file().sizeBytes()) {
-                throw new IOException("it has " + file.length() + " bytes");
-            }
-            byte[] bytes = new byte[Math.clamp(file.length() - read.offset(), 0, read.maxBytes())];
-            file.seek(read.offset());
-            file.readFully(bytes);
-            return new Chunk(bytes);
+        if (!keeper.folder.hasSizeOf(file)) {
+            throw new Refusal(Refusal.Code.NOT_FOUND, "no copy of " + file + " here");
+        }
+        try {
+            int length = Math.clamp(file.sizeBytes() - read.offset(), 0, read.maxBytes());
+            return new Chunk(keeper.folder.disk().read(keeper.folder.pathOf(file.name()), read.offset(), length));
         } catch (IOException e) {
-            throw new Refusal(Refusal.Code.NOT_FOUND, "no copy of " + read.file() + " here: " + e.getMessage());
+            throw new Refusal(Refusal.Code.NOT_FOUND, "no copy of " + file + " here: " + e.getMessage());
         }
     }
 

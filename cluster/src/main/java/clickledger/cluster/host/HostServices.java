@@ -2,16 +2,19 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
-import clickledger.cluster.identity.DiskIdentity;
+import clickledger.cluster.disks.DiskIdentity;
+import clickledger.cluster.group.RaftNetwork;
+import clickledger.cluster.machine.Machine;
+import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Transport;
-import clickledger.cluster.raft.RaftNetwork;
 import clickledger.core.replica.Shards;
 
 /** What all the replicas of a node share. */
 record HostServices(
         NodeConfig config,
         Placement placement,
+        Machine machine,
         Transport transport,
         Peers peers,
         Shards shards,
@@ -19,10 +22,16 @@ record HostServices(
         DiskIdentity identity,
         DiskSpace space,
         Incidents incidents,
-        Workers workers,
         Pacer catchUpPace) {
-
     int self() {
         return transport.self();
+    }
+
+    NodeLoop loop() {
+        return machine.loop();
+    }
+
+    long nowMs() {
+        return machine.loop().elapsedMs();
     }
 }

@@ -1,20 +1,18 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.identity.PeerId;
-import clickledger.cluster.net.Elapsed;
+import clickledger.cluster.group.Leadership;
 import clickledger.cluster.net.Peers;
-import clickledger.cluster.raft.Leadership;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.MemberId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Evens out the leaders of each kind of shard over the nodes. A lead moves if that narrows a gap, or if it goes home to
- * the node that creation chose and widens none. So moves always come to an end.
+ * the node that creation chose and widens none. So moves always come to an end. It runs on the node's loop.
  */
 final class LeaderSpread {
     /** A node that has just come back is left alone while its compiler is busiest, and so is one that comes and goes. */
@@ -23,12 +21,13 @@ final class LeaderSpread {
     private static final long MOVE_GAP_MS = 1000;
 
     private final HostServices services;
-    private volatile boolean leaving;
-    private long nextLookMs = Elapsed.nowMs();
+    private boolean leaving;
+    private long nextLookMs;
     private final Map<ShardId, Long> nextLookMsByShard = new HashMap<>();
 
     LeaderSpread(HostServices services) {
         this.services = services;
+        nextLookMs = services.nowMs();
     }
 
     /** From now on this node's replicas pass their leads on, and take none that they can avoid. */
@@ -41,32 +40,32 @@ final class LeaderSpread {
     }
 
     /** Who takes over from a leader that must go. If its node is stopping there is time to choose one that has warmed up. */
-    Optional<PeerId> successor(ShardId shard, Leadership leadership) {
-        List<PeerId> fit = leadership.successors(0);
+    Optional<MemberId> successor(ShardId shard, Leadership leadership) {
+        List<MemberId> fit = leadership.successors(0);
         if (!leaving) {
             return fit.stream().findFirst();
         }
-        List<PeerId> warm = leadership.successors(MIN_FIT_MS);
+        List<MemberId> warm = leadership.successors(MIN_FIT_MS);
         Map<Integer, Long> leads = leads(shard.kind());
         return (warm.isEmpty() ? fit : warm)
                 .stream().min(Comparator.comparing(peer -> leads.getOrDefault(peer.node(), 0L)));
     }
 
     /** Names one move a second at most, so that each is announced before the next is weighed. */
-    synchronized Optional<PeerId> betterLeader(ShardId shard, Leadership leadership) {
-        long nowMs = Elapsed.nowMs();
+    Optional<MemberId> betterLeader(ShardId shard, Leadership leadership) {
+        long nowMs = services.nowMs();
         if (nowMs < nextLookMs || nowMs < nextLookMsByShard.getOrDefault(shard, nowMs)) {
             return Optional.empty();
         }
         nextLookMsByShard.put(
-                shard, nowMs + MOVE_GAP_MS + ThreadLocalRandom.current().nextLong(MOVE_GAP_MS));
+                shard, nowMs + MOVE_GAP_MS + services.machine().random().nextLong(MOVE_GAP_MS));
         Map<Integer, Long> leads = leads(shard.kind());
         long own = leads.getOrDefault(services.self(), 0L);
         List<Integer> founders = services.placement().nodes(shard);
-        Optional<PeerId> better = leadership.successors(MIN_FIT_MS).stream()
+        Optional<MemberId> better = leadership.successors(MIN_FIT_MS).stream()
                 .filter(peer ->
                         own - leads.getOrDefault(peer.node(), 0L) >= (founders.indexOf(peer.node()) == 0 ? 1 : 2))
-                .min(Comparator.comparing((PeerId peer) -> leads.getOrDefault(peer.node(), 0L))
+                .min(Comparator.comparing((MemberId peer) -> leads.getOrDefault(peer.node(), 0L))
                         .thenComparing(peer -> founders.indexOf(peer.node()) != 0));
         if (better.isPresent()) {
             nextLookMs = nowMs + MOVE_GAP_MS;

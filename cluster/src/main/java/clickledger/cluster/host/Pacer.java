@@ -1,33 +1,38 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.core.replica.Done;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 
-/** Holds the threads that share it to a number of bytes a second. */
+/** Holds the work that shares it to a number of bytes a second. It runs on the node's loop. */
 final class Pacer {
-    private final long bytesPerSecond;
-    private long freeAtNanos = System.nanoTime();
+    private static final long NANOS_PER_MS = 1_000_000;
 
-    Pacer(long bytesPerSecond) {
+    private final NodeLoop loop;
+    private final long bytesPerSecond;
+    private long freeAtNanos = Long.MIN_VALUE;
+
+    /** Is told the bytes of each piece of work, and says when to go on. It fails once the work is no longer wanted. */
+    interface Pace extends IntFunction<CompletableFuture<Done>> {}
+
+    Pacer(NodeLoop loop, long bytesPerSecond) {
+        this.loop = loop;
         this.bytesPerSecond = bytesPerSecond;
     }
 
-    /** Takes a count of bytes and waits their share of time, or throws if the work is no longer wanted. */
-    IntConsumer until(BooleanSupplier cancelled) {
+    Pace until(BooleanSupplier cancelled) {
         return bytes -> {
             if (cancelled.getAsBoolean()) {
-                throw new CancellationException("the replica is stopping");
+                return CompletableFuture.failedFuture(new CancellationException("the replica is stopping"));
             }
-            LockSupport.parkNanos(reserve(bytes));
+            long nowNanos = loop.elapsedMs() * NANOS_PER_MS;
+            freeAtNanos = Math.max(freeAtNanos, nowNanos);
+            long waitMs = (freeAtNanos - nowNanos) / NANOS_PER_MS;
+            freeAtNanos += bytes * 1000L * NANOS_PER_MS / bytesPerSecond;
+            return waitMs == 0 ? CompletableFuture.completedFuture(Done.DONE) : loop.after(waitMs);
         };
-    }
-
-    private synchronized long reserve(int bytes) {
-        long now = System.nanoTime();
-        long waitNanos = Math.max(0, freeAtNanos - now);
-        freeAtNanos = now + waitNanos + bytes * 1_000_000_000L / bytesPerSecond;
-        return waitNanos;
     }
 }

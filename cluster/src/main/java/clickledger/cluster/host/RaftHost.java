@@ -3,95 +3,98 @@ package clickledger.cluster.host;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
-import clickledger.cluster.identity.DiskIdentity;
-import clickledger.cluster.identity.Mark;
-import clickledger.cluster.identity.PeerId;
+import clickledger.cluster.disks.DiskIdentity;
+import clickledger.cluster.group.Membership;
+import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.group.RaftNetwork;
+import clickledger.cluster.machine.Machine;
+import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaHost;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Transport;
-import clickledger.cluster.raft.RaftNetwork;
 import clickledger.core.replica.Done;
-import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CancellationException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs this node's replicas under Raft, and finds out which ones it should have. */
+/** Runs this node's replicas under Raft, and finds out which ones it should have. Its own work runs on the node's loop. */
 public final class RaftHost implements ReplicaHost {
     private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
+    private static final long CHECK_MS = 100;
     private static final long HAND_OVER_MS = 2000;
-    private static final long CLOSE_MS = 10_000;
+    private static final long HAND_OVER_POLL_MS = 20;
 
     private final HostServices services;
+    private final NodeLoop loop;
     private final Function<ShardId, Replica.Factory> factories;
     private final LeaderSpread spread;
     private final Map<ShardId, ReplicaKeeper> keepers = new ConcurrentHashMap<>();
-    private final CompletableFuture<Done> diskJudged = new CompletableFuture<>();
-    private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(3, Workers.named("chores"));
 
-    private interface Chore {
-        void run() throws IOException;
-    }
+    /** No replica starts before it is settled whether this disk founds any. */
+    private final CompletableFuture<Done> diskJudged = new CompletableFuture<>();
+
+    private volatile boolean knowsItsReplicas;
+    private boolean closed;
 
     private RaftHost(HostServices services, Function<ShardId, Replica.Factory> factories) {
         this.services = services;
         this.factories = factories;
+        loop = services.loop();
         spread = new LeaderSpread(services);
     }
 
     /**
-     * Returns at once; the replicas serve when they have caught up.
+     * Returns soon; the replicas serve when they have caught up.
      *
-     * @param factories asked at each start of a replica
+     * @param factories asked at each start of a replica, off the loop
      */
     public static RaftHost start(
             NodeConfig config,
+            Machine machine,
             Transport transport,
             Peers peers,
             Shards shards,
             Function<ShardId, Replica.Factory> factories)
             throws IOException {
-        Workers workers = Workers.create();
-        DiskIdentity identity = new DiskIdentity(config, transport, workers.blocking());
+        DiskIdentity identity = DiskIdentity.open(config, machine, transport, peers.directory());
         HostServices services = new HostServices(
                 config,
                 config.definition().placement(),
+                machine,
                 transport,
                 peers,
                 shards,
-                new RaftNetwork(identity.vetting(), workers.blocking()),
+                new RaftNetwork(machine.loop(), transport),
                 identity,
-                new DiskSpace(config.dataDir(), config.settings().get(Setting.DISK_RESERVE)),
+                new DiskSpace(machine.data(), config.settings().get(Setting.DISK_RESERVE)),
                 new Incidents(),
-                workers,
-                new Pacer(config.settings().get(Setting.COPY_RATE)));
+                new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE)));
+        services.space().measure();
         RaftHost host = new RaftHost(services, factories);
-        host.begin();
+        host.serve();
+        machine.loop().execute(host::begin);
         return host;
     }
 
     @Override
     public Path file(ShardId shard, String name) {
-        return folder(shard).files().resolve(name);
+        return services.config().dataDir().resolve(ShardFolder.filesOf(shard)).resolve(name);
     }
 
     @Override
@@ -110,77 +113,79 @@ public final class RaftHost implements ReplicaHost {
                 : keeper.handle(request);
     }
 
+    /** Until it knows which replicas it has, it reports those that the cluster's creation gave it as not serving. */
     @Override
     public List<ReplicaReport> reports() {
+        if (!knowsItsReplicas) {
+            return Stream.concat(Stream.of(ShardId.CONTROL), foundedHere())
+                    .distinct()
+                    .map(shard -> new ReplicaReport(shard, false, false, 0, -1, List.of()))
+                    .toList();
+        }
         return keepers.values().stream()
                 .flatMap(keeper -> keeper.report().stream())
                 .toList();
     }
 
-    @Override
-    public CompletableFuture<?> handOverLeadership() {
-        spread.leave();
-        CompletableFuture<Done> handedOver = new CompletableFuture<>();
-        var polling = chores.scheduleWithFixedDelay(
-                () -> {
-                    if (keepers.values().stream()
-                            .map(ReplicaKeeper::run)
-                            .noneMatch(run -> run != null && run.hasSuccessor())) {
-                        handedOver.complete(Done.DONE);
-                    }
-                },
-                0,
-                20,
-                TimeUnit.MILLISECONDS);
-        return handedOver
-                .completeOnTimeout(Done.DONE, HAND_OVER_MS, TimeUnit.MILLISECONDS)
-                .whenComplete((_, _) -> polling.cancel(false));
+    /** The shard's member on this node, while its log is open. Only its status may be read off the node's loop. */
+    public Optional<RaftMember> member(ShardId shard) {
+        return Optional.ofNullable(keepers.get(shard)).map(ReplicaKeeper::member);
     }
 
     @Override
-    public void close() {
-        synchronized (this) {
-            chores.shutdown();
-        }
-        List<ReplicaKeeper> running = List.copyOf(keepers.values());
-        running.forEach(ReplicaKeeper::close);
-        CompletableFuture.allOf(running.stream().map(keeper -> keeper.finished).toArray(CompletableFuture[]::new))
-                .completeOnTimeout(null, CLOSE_MS, TimeUnit.MILLISECONDS)
-                .join();
-        services.raft().close();
-        try {
-            chores.awaitTermination(CLOSE_MS, TimeUnit.MILLISECONDS);
-            services.identity().close();
-        } catch (IOException e) {
-            LOG.warn("cannot save the progress marks: {}", e.toString());
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-        services.workers().close();
+    public CompletableFuture<?> handOverLeadership() {
+        return Steps.done()
+                .thenComposeAsync(
+                        _ -> {
+                            spread.leave();
+                            long endMs = loop.elapsedMs() + HAND_OVER_MS;
+                            return Steps.repeat(
+                                    () -> loop.elapsedMs() < endMs && members().anyMatch(RaftHost::canHandOver), () -> {
+                                        keepers.values().forEach(ReplicaKeeper::check);
+                                        return loop.after(HAND_OVER_POLL_MS);
+                                    });
+                        },
+                        loop);
+    }
+
+    @Override
+    public CompletableFuture<?> stop() {
+        return Steps.done()
+                .thenComposeAsync(
+                        _ -> {
+                            closed = true;
+                            services.raft().close();
+                            List<ReplicaKeeper> running = List.copyOf(keepers.values());
+                            running.forEach(ReplicaKeeper::close);
+                            return Futures.each(running, keeper -> keeper.finished)
+                                    .thenCompose(_ -> services.identity().close());
+                        },
+                        loop);
+    }
+
+    private void serve() {
+        FileSource.serve(services, keepers::get);
+        services.transport().serve(Membership.Invite.class, (_, invite) -> {
+            loop.execute(() -> keep(invite.shard(), true).ifPresent(ReplicaKeeper::invited));
+            return Steps.done();
+        });
+        services.transport().serve(HostReport.Read.class, (_, _) -> CompletableFuture.completedFuture(hostReport()));
     }
 
     private void begin() {
-        FileSource.serve(services, keepers::get);
-        services.transport().serve(Membership.Invite.class, (_, invite) -> {
-            keep(invite.shard(), true).invited();
-            return CompletableFuture.completedFuture(Done.DONE);
+        var _ = services.identity().shards().thenAccept(shards -> {
+            // A new machine is not ready before it has asked about the replicas that its node began with.
+            (shards.isEmpty() ? foundedHere() : shards.stream()).forEach(shard -> keep(shard, false));
+            findLostReplicas();
+            knowsItsReplicas = true;
+            diskJudged.complete(Done.DONE);
         });
-        services.space().measure();
-        services.transport().serve(HostReport.Read.class, (_, _) -> CompletableFuture.completedFuture(hostReport()));
-        for (ShardId shard : services.config().spec().allShards()) {
-            boolean founds = services.identity().isBlank() && isFounder(shard);
-            if (founds
-                    || folder(shard).exists()
-                    || services.identity().mark(shard).get().isPresent()) {
-                keep(shard, false);
-            }
-        }
-        chores.execute(this::judgeDisk);
-        every(200, () -> services.identity().consultLatecomers(memberIds()));
-        every(1000, this::spreadMarks);
-        every(500, services.space()::measure);
+        Scrubber scrubber = new Scrubber(services, this::runs);
+        every(CHECK_MS, () -> keepers.values().forEach(ReplicaKeeper::check));
         every(1000, this::findLostReplicas);
-        every(200, new Scrubber(services, keepers.values())::step);
+        afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
+        afterEach(200, scrubber::checkSuspects);
+        afterEach(200, scrubber::pass);
     }
 
     private HostReport hostReport() {
@@ -193,82 +198,17 @@ public final class RaftHost implements ReplicaHost {
                 .report(services.space(), peers.trustedNowMs(heard).isPresent());
     }
 
-    private synchronized ReplicaKeeper keep(ShardId shard, boolean invited) {
-        if (chores.isShutdown()) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + services.self() + " is stopping");
+    private Optional<ReplicaKeeper> keep(ShardId shard, boolean invited) {
+        if (!closed && !keepers.containsKey(shard)) {
+            ReplicaKeeper keeper = new ReplicaKeeper(services, shard, () -> factories.apply(shard), spread, invited);
+            keepers.put(shard, keeper);
+            var _ = keeper.finished.thenRun(() -> keepers.remove(shard, keeper));
+            keeper.start(diskJudged);
         }
-        ReplicaKeeper known = keepers.get(shard);
-        if (known != null) {
-            return known;
-        }
-        ReplicaKeeper keeper = new ReplicaKeeper(services, shard, () -> factories.apply(shard), spread, invited);
-        keepers.put(shard, keeper);
-        keeper.finished.thenRun(() -> keepers.remove(shard, keeper));
-        keeper.start(diskJudged);
-        return keeper;
+        return Optional.ofNullable(keepers.get(shard));
     }
 
-    /** No replica starts before the others have been asked about this disk. */
-    private void judgeDisk() {
-        DiskIdentity identity = services.identity();
-        identity.consult(memberIds());
-        try {
-            if (!identity.isBlank() || foundReplicas()) {
-                diskJudged.complete(Done.DONE);
-                return;
-            }
-        } catch (IOException e) {
-            LOG.warn("cannot prepare the data folder: {}", e.toString());
-        }
-        if (!chores.isShutdown()) {
-            chores.schedule(this::judgeDisk, 100, TimeUnit.MILLISECONDS);
-        }
-    }
-
-    /** Says whether it is settled now, either way. */
-    private boolean foundReplicas() throws IOException {
-        List<ShardId> placed = services.config().spec().allShards().stream()
-                .filter(this::isFounder)
-                .toList();
-        Set<Integer> fellows = placed.stream()
-                .flatMap(shard -> services.placement().nodes(shard).stream())
-                .collect(Collectors.toSet());
-        DiskIdentity.Founding founding = services.identity().founding(fellows);
-        if (founding == DiskIdentity.Founding.UNDECIDED) {
-            return false;
-        }
-        if (founding == DiskIdentity.Founding.FOUNDER) {
-            for (ShardId shard : placed) {
-                // A disk that has lost only its label must not found a shard for the second time.
-                // Nor may one that a restore has missed found it with nothing; it joins once the others have.
-                boolean unseeded = services.config().definition().origin() != null
-                        && folder(shard).readManifest() == null;
-                if (!folder(shard).hasLog() && !unseeded) {
-                    folder(shard).assume(PeerId.founder(services.config().spec().clusterId(), services.self()));
-                }
-            }
-        }
-        services.identity().endFounding();
-        return true;
-    }
-
-    private void spreadMarks() throws IOException {
-        Map<ShardId, Mark> marks = new HashMap<>();
-        Set<Integer> fellows = new HashSet<>();
-        for (ReplicaKeeper keeper : keepers.values()) {
-            ReplicaRun run = keeper.run();
-            if (run != null) {
-                services.identity()
-                        .mark(run.shard)
-                        .get()
-                        .ifPresent(own -> marks.put(run.shard, run.committedMark(own)));
-                fellows.addAll(run.member.voters().nodes());
-            }
-        }
-        services.identity().attest(fellows, marks);
-    }
-
-    /** A node that has lost both its disk and its marks learns here of the replicas that were moved to it. */
+    /** A node that has lost both its disk and its marks learns here of the replicas that it should have. */
     private void findLostReplicas() {
         services.peers().nodes().stream()
                 .flatMap(node -> node.replicas().stream())
@@ -276,28 +216,47 @@ public final class RaftHost implements ReplicaHost {
                 .forEach(replica -> keep(replica.shard(), false));
     }
 
-    private List<Integer> memberIds() {
-        return services.peers().directory().members().stream().map(Member::id).toList();
+    private Stream<ShardId> foundedHere() {
+        return services.config().spec().allShards().stream()
+                .filter(shard -> services.placement().nodes(shard).contains(services.self()));
     }
 
-    private boolean isFounder(ShardId shard) {
-        return services.placement().nodes(shard).contains(services.self());
+    private Stream<RaftMember> members() {
+        return keepers.values().stream().flatMap(keeper -> Optional.ofNullable(keeper.member()).stream());
     }
 
-    private ShardFolder folder(ShardId shard) {
-        return new ShardFolder(services.config().dataDir(), shard);
+    private List<ReplicaRun> runs() {
+        return keepers.values().stream()
+                .flatMap(keeper -> Optional.ofNullable(keeper.run()).stream())
+                .filter(run -> !run.ending.isDone())
+                .toList();
     }
 
-    private void every(long intervalMs, Chore chore) {
-        Runnable guarded = () -> {
-            try {
+    private static boolean canHandOver(RaftMember member) {
+        return member.leadership().isTransferring()
+                || !member.leadership().successors(0).isEmpty();
+    }
+
+    private void every(long intervalMs, Runnable chore) {
+        loop.schedule(intervalMs, () -> {
+            if (!closed) {
+                every(intervalMs, chore);
                 chore.run();
-            } catch (IOException | RuntimeException e) {
-                if (!chores.isShutdown() && !(e instanceof CancellationException)) {
-                    LOG.warn("upkeep failed, and is tried again: {}", e.toString());
-                }
             }
-        };
-        chores.scheduleWithFixedDelay(guarded, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        });
+    }
+
+    /** For a chore that takes a while: the interval starts when it ends. */
+    private void afterEach(long intervalMs, Supplier<CompletableFuture<?>> chore) {
+        var _ = loop.after(intervalMs)
+                .thenCompose(_ -> closed ? Steps.done() : chore.get().thenApply(_ -> Done.DONE))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        LOG.warn("upkeep failed, and is tried again: {}", failure.toString());
+                    }
+                    if (!closed) {
+                        afterEach(intervalMs, chore);
+                    }
+                });
     }
 }

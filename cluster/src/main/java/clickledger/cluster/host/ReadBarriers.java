@@ -1,12 +1,14 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.raft.RaftMember;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * ReadIndex for one term of leadership, on the loop. A read waits for a round of term checks that starts after it came,
@@ -18,8 +20,8 @@ final class ReadBarriers {
 
     private static final long MAX_GAP_MS = 10;
 
-    private final RaftMember member;
-    private final ThreadLoop loop;
+    private final Function<Long, CompletableFuture<Long>> readIndexes;
+    private final Loop loop;
     private final long term;
     private final ArrayDeque<Round> unapplied = new ArrayDeque<>();
     private List<CompletableFuture<Done>> waiting = new ArrayList<>();
@@ -30,8 +32,8 @@ final class ReadBarriers {
 
     private record Round(long readIndex, List<CompletableFuture<Done>> reads) {}
 
-    ReadBarriers(RaftMember member, ThreadLoop loop, long term, long appliedIndex) {
-        this.member = member;
+    ReadBarriers(Function<Long, CompletableFuture<Long>> readIndexes, Loop loop, long term, long appliedIndex) {
+        this.readIndexes = readIndexes;
         this.loop = loop;
         this.term = term;
         this.appliedIndex = appliedIndex;
@@ -72,17 +74,20 @@ final class ReadBarriers {
 
     private void startRound() {
         nextRoundMs = loop.elapsedMs() + Math.min(MAX_GAP_MS, GAP_PER_READ_MS * waiting.size());
-        Round round = new Round(member.commitIndex(), takeWaiting());
-        member.leadership().confirm(term).thenAccept(confirmed -> loop.execute(() -> endRound(round, confirmed)));
+        List<CompletableFuture<Done>> reads = takeWaiting();
+        var _ = readIndexes
+                .apply(term)
+                .whenComplete((index, failure) ->
+                        endRound(reads, failure == null ? OptionalLong.of(index) : OptionalLong.empty()));
     }
 
-    private void endRound(Round round, boolean confirmed) {
+    private void endRound(List<CompletableFuture<Done>> reads, OptionalLong readIndex) {
         busy = false;
-        if (confirmed && !ended) {
-            unapplied.add(round);
+        if (readIndex.isPresent() && !ended) {
+            unapplied.add(new Round(readIndex.getAsLong(), reads));
             applied(appliedIndex);
         } else {
-            refuse(round.reads());
+            refuse(reads);
         }
         scheduleRound();
     }

@@ -1,35 +1,36 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.identity.Mark;
-import clickledger.cluster.identity.MarkFile;
-import clickledger.cluster.identity.PeerId;
-import clickledger.cluster.net.Elapsed;
-import clickledger.cluster.raft.LogFolder;
-import clickledger.cluster.raft.RaftMember;
+import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
-import clickledger.storage.disk.ColdFolder;
-import clickledger.storage.disk.DiskFileStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntConsumer;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a stopped replica's folder to a state from which Raft may start: an identity that has forgotten nothing, a
- * checkpoint with all its files, and a log that continues it. A crash at any step leaves work that the next call does.
+ * Brings a stopped replica's folder to a state from which it may start: a checkpoint with all its files, which the member's
+ * log continues. A crash at any step leaves work that the next call does. It runs on the node's loop.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -43,206 +44,204 @@ final class Recovery {
     private static final int MAX_COPY_ROUNDS = 10;
 
     private final HostServices services;
+    private final NodeLoop loop;
     private final ShardId shard;
     private final ShardFolder folder;
-    private final MarkFile.Slot mark;
     private final Set<String> suspects;
-    private final IntConsumer pace;
 
     /** The files that an unfinished copy need not read or fetch again. */
     private final Map<String, FileRef> present = new HashMap<>();
 
-    private @Nullable String retirement;
-    private long distrustedUntilMs = Elapsed.nowMs();
-    private long neededIndex = -1;
-    private boolean newcomer;
+    private long distrustedUntilMs;
 
-    private record Life(PeerId self, LogFolder.Contents contents) {}
-
-    Recovery(HostServices services, ShardId shard, ShardFolder folder, Set<String> suspects, IntConsumer pace) {
+    Recovery(HostServices services, ShardId shard, ShardFolder folder, Set<String> suspects) {
         this.services = services;
         this.shard = shard;
         this.folder = folder;
         this.suspects = suspects;
-        this.pace = pace;
-        mark = services.identity().mark(shard);
+        loop = services.loop();
+        distrustedUntilMs = loop.elapsedMs();
     }
 
-    /** Whether the identity was made by this process and has never been seen among the voters. */
-    boolean isNewcomer() {
-        return newcomer;
+    /** Fails if it needs a copy that no node in reach can give. The caller tries again. */
+    CompletableFuture<Done> prepare(RaftMember member, Replica.Factory factory, FileStore store, Pacer.Pace pace) {
+        Attempt attempt = new Attempt(member, factory, store, pace);
+        return load().thenCompose(attempt::run).thenApply(done -> {
+            present.clear();
+            return done;
+        });
     }
 
-    void joined() {
-        newcomer = false;
-    }
-
-    void retire(String why) {
-        retirement = why;
-    }
-
-    void needCheckpoint(long index) {
-        neededIndex = index;
-    }
-
-    /** Throws if it needs a copy that no node in reach can give. The caller tries again. */
-    RaftMember.Origin prepare(Replica.Factory factory) throws IOException {
-        Manifest manifest = readManifest();
-        Life life = soundLife(manifest).orElse(null);
-        if (life == null) {
-            life = newLife(manifest);
-        }
-        PeerId self = life.self();
-        LogFolder log = folder.log();
-        LogFolder.Contents contents = life.contents();
-        try (DiskFileStore store = new DiskFileStore(folder.files())) {
-            FileCopier copier = new FileCopier(services, shard, store, pace);
-            long minIndex = Math.max(neededIndex, contents.firstIndex() - 1);
-            List<FileRef> lost = folder.isCopying() ? List.of() : repairFiles(manifest, copier, store, factory);
-            // With no cure in reach it starts anyway: every read is checked, so it serves what it can and no more.
-            boolean curable = !lost.isEmpty() && copier.hasCheckpointWithout(lost, minIndex);
-            if (folder.isCopying() || neededIndex >= 0 || curable) {
-                manifest = copyCheckpoint(copier, minIndex);
-                contents = log.recover(manifest.base(), mark);
+    /** Reads the checkpoint, and says whether a copy was left unfinished. Without one, a log that was never trimmed is enough. */
+    CompletableFuture<Boolean> load() {
+        return loop.blocking(() -> {
+            try {
+                folder.load();
+            } catch (DamagedFileException e) {
+                LOG.warn("{}: {}", shard, e.getMessage());
             }
-        } finally {
-            // If no copy began, the replica may vote again meanwhile, and the leader will say what it needs by then.
-            neededIndex = -1;
+            return folder.isCopying();
+        });
+    }
+
+    private final class Attempt {
+        private final RaftMember member;
+        private final Replica.Factory factory;
+        private final FileStore store;
+        private final FileCheck check;
+        private final FileCopier copier;
+
+        /** What the last walk could neither find nor fetch. */
+        private final List<FileRef> lost = new ArrayList<>();
+
+        Attempt(RaftMember member, Replica.Factory factory, FileStore store, Pacer.Pace pace) {
+            this.member = member;
+            this.factory = factory;
+            this.store = store;
+            check = new FileCheck(loop, folder, pace);
+            copier = new FileCopier(services, shard, store, pace);
         }
-        present.clear();
-        return new RaftMember.Origin(
-                self, founders(self), log, contents, manifest == null ? null : manifest.base(), mark);
-    }
 
-    /** Without its checkpoint a log that has been trimmed is found damaged, and one that hasn't is enough. */
-    private @Nullable Manifest readManifest() throws IOException {
-        try {
-            return folder.readManifest();
-        } catch (DamagedFileException e) {
-            LOG.warn("{}: {}", shard, e.getMessage());
-            folder.dropManifest();
-            return null;
-        }
-    }
-
-    private Life newLife(@Nullable Manifest manifest) throws IOException {
-        PeerId self = PeerId.newcomer(services.self());
-        folder.assume(self);
-        mark.reset(new Mark(self.incarnation(), 0, -1));
-        newcomer = true;
-        retirement = null;
-        return new Life(self, folder.log().recover(manifest == null ? null : manifest.base(), mark));
-    }
-
-    private Optional<Life> soundLife(@Nullable Manifest manifest) throws IOException {
-        String objection;
-        try {
-            Optional<PeerId> stored = folder.readIdentity();
-            if (stored.isEmpty()) {
-                LOG.info("{} has no log on this disk, and joins as a newcomer", shard);
-                services.identity().vetting().disown(shard);
-                return Optional.empty();
+        CompletableFuture<Done> run(boolean copying) {
+            if (copying) {
+                return copyCheckpoint(1);
             }
-            LogFolder.Contents contents = folder.log().recover(manifest == null ? null : manifest.base(), mark);
-            Mark onDisk = new Mark(stored.get().incarnation(), contents.ballot(), contents.lastIndex());
-            objection = retirement != null
-                    ? retirement
-                    : services.identity().objection(shard, onDisk).orElse(null);
-            if (objection == null) {
-                mark.reset(onDisk);
-                return Optional.of(new Life(stored.get(), contents));
+            StoredCheckpoint own = folder.checkpoint();
+            if (own != null) {
+                member.restore(own.base());
             }
-        } catch (DamagedFileException e) {
-            objection = e.getMessage();
+            return repairFiles(own)
+                    .thenCompose(_ -> needsCopy(own == null ? -1 : own.index()))
+                    .thenCompose(needed -> needed ? copyCheckpoint(1) : Steps.done());
         }
-        LOG.warn("{} gives up its vote and joins as a newcomer: {}", shard, objection);
-        services.identity().vetting().disown(shard);
-        return Optional.empty();
-    }
 
-    private List<PeerId> founders(PeerId self) {
-        String clusterId = services.config().spec().clusterId();
-        List<PeerId> founders = services.placement().nodes(shard).stream()
-                .map(node -> PeerId.founder(clusterId, node))
-                .toList();
-        return founders.contains(self) ? founders : List.of();
-    }
+        /** With no cure for lost files in reach it starts anyway: every read is checked, so it serves what it can and no more. */
+        private CompletableFuture<Boolean> needsCopy(long ownIndex) {
+            long minIndex = member.neededCheckpointIndex();
+            return ownIndex < minIndex || lost.isEmpty()
+                    ? CompletableFuture.completedFuture(ownIndex < minIndex)
+                    : copier.hasCheckpointWithout(List.copyOf(lost), minIndex);
+        }
 
-    /**
-     * Gives the files that it could neither fetch nor rebuild. It reads only the suspect ones through; checked reads
-     * and the scrubber find damage in the others.
-     */
-    private List<FileRef> repairFiles(
-            @Nullable Manifest manifest, FileCopier copier, DiskFileStore store, Replica.Factory factory) {
-        present.clear();
-        List<FileRef> lost = new ArrayList<>();
-        boolean readAll = !suspects.isEmpty() && Elapsed.nowMs() < distrustedUntilMs;
-        Deque<FileRef> unchecked = new ArrayDeque<>(manifest == null ? List.of() : manifest.files());
-        for (FileRef file = unchecked.poll(); file != null; file = unchecked.poll()) {
-            boolean readThrough = suspects.remove(file.name())
-                    || readAll
-                    || ColdFolder.isUnvouched(folder.files().resolve(file.name()))
-                    || file.name().endsWith(CheckpointPart.SUFFIX);
-            boolean sound = readThrough ? folder.holdsIntact(file, pace) : folder.hasSizeOf(file);
-            if (!sound) {
+        /** It reads only the suspect files through; checked reads and the scrubber find damage in the others. */
+        private CompletableFuture<?> repairFiles(@Nullable StoredCheckpoint own) {
+            present.clear();
+            Set<String> doubted = new HashSet<>(suspects);
+            boolean readAll = !doubted.isEmpty() && loop.elapsedMs() < distrustedUntilMs;
+            Predicate<FileRef> trusted = file -> !doubted.remove(file.name())
+                    && !readAll
+                    && !isPart(file)
+                    && !folder.disk().isUnvouched(folder.pathOf(file.name()));
+            Function<FileRef, CompletableFuture<Boolean>> fetch = file -> {
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());
-                distrustedUntilMs = Elapsed.nowMs() + DISTRUST_MS;
-            }
-            if (sound || copier.copyFromAny(file, 0)) {
-                present.put(file.name(), file);
-                unchecked.addAll(CheckpointPart.namedBy(store, file));
-            } else {
-                lost.add(file);
-            }
+                distrustedUntilMs = loop.elapsedMs() + DISTRUST_MS;
+                return copier.copyFromAny(file, 0);
+            };
+            return walk(own == null ? List.of() : own.files(), trusted, fetch)
+                    .thenCompose(_ -> loop.blocking(() -> {
+                        // The other suspects were written after the checkpoint, and will be written again.
+                        doubted.stream()
+                                .filter(name -> folder.disk().exists(folder.pathOf(name)))
+                                .forEach(store::delete);
+                        suspects.clear();
+                        return Done.DONE;
+                    }))
+                    .thenCompose(_ -> own == null || lost.isEmpty() ? Steps.done() : rebuild(own));
         }
-        // The other suspects were written after the checkpoint, and will be written again.
-        store.list().stream().filter(suspects::contains).forEach(store::delete);
-        suspects.clear();
-        if (manifest != null && !lost.isEmpty()) {
+
+        private CompletableFuture<Done> rebuild(StoredCheckpoint own) {
             LOG.warn("{}: no replica in reach has {} of its files, so it rebuilds those it can", shard, lost.size());
-            factory.restore(services.config().spec(), store, manifest.checkpoint(), List.copyOf(lost));
-            lost.removeIf(file -> folder.holdsIntact(file, pace));
+            List<FileRef> wanted = List.copyOf(lost);
+            return loop.blocking(() -> {
+                        factory.restore(services.config().spec(), store, own.checkpoint(), wanted);
+                        return Done.DONE;
+                    })
+                    .thenCompose(_ -> walk(wanted, _ -> false, _ -> CompletableFuture.completedFuture(false)));
         }
-        return lost;
-    }
 
-    private Manifest copyCheckpoint(FileCopier copier, long minIndex) throws IOException {
-        for (int round = 1; round <= MAX_COPY_ROUNDS; round++) {
-            FileCopier.Offer offer = copier.newestCheckpoint(minIndex)
-                    .orElseThrow(() -> new IOException("no replica in reach has a checkpoint past entry " + minIndex));
-            long startMs = Elapsed.nowMs();
-            if (copyFiles(offer, copier)
-                    && (Elapsed.nowMs() - startMs < FRESH_COPY_MS || round > MAX_COPY_ROUNDS / 2)) {
-                folder.writeManifest(offer.manifest());
-                suspects.clear();
-                LOG.info(
-                        "{} copied the checkpoint at entry {} from node {}",
-                        shard,
-                        offer.manifest().index(),
-                        offer.node());
-                return offer.manifest();
+        /** It goes on past a file that the source has dropped meanwhile, since the next round will need most of the rest. */
+        private CompletableFuture<Done> copyCheckpoint(int round) {
+            if (round > MAX_COPY_ROUNDS) {
+                return CompletableFuture.failedFuture(
+                        new IOException("no replica in reach can give all the files of its checkpoint"));
             }
-        }
-        throw new IOException("no replica in reach can give all the files of its checkpoint");
-    }
-
-    /** Goes on past a file that the source has dropped meanwhile, since the next round will need most of the rest. */
-    private boolean copyFiles(FileCopier.Offer offer, FileCopier copier) throws IOException {
-        folder.beginCopy();
-        boolean whole = true;
-        Deque<FileRef> uncopied = new ArrayDeque<>(offer.manifest().files());
-        for (FileRef file = uncopied.poll(); file != null; file = uncopied.poll()) {
-            if (!file.equals(present.get(file.name())) || !folder.hasSizeOf(file)) {
-                present.remove(file.name());
-                if (folder.holdsIntact(file, pace) || copier.copyFromAny(file, offer.node())) {
-                    present.put(file.name(), file);
-                } else {
-                    whole = false;
-                    continue;
+            long minIndex = member.neededCheckpointIndex();
+            return copier.newestCheckpoint(minIndex).thenCompose(newest -> {
+                if (newest.isEmpty()) {
+                    return CompletableFuture.failedFuture(
+                            new IOException("no replica in reach has a checkpoint past entry " + minIndex));
                 }
-            }
-            uncopied.addAll(CheckpointPart.namedBy(copier.store(), file));
+                FileCopier.Offer offer = newest.get();
+                long startMs = loop.elapsedMs();
+                return loop.blocking(this::beginCopy)
+                        .thenCompose(_ -> walk(
+                                offer.checkpoint().files(),
+                                file -> file.equals(present.get(file.name())),
+                                file -> copier.copyFromAny(file, offer.node())))
+                        .thenCompose(_ -> {
+                            boolean fresh = loop.elapsedMs() - startMs < FRESH_COPY_MS || round > MAX_COPY_ROUNDS / 2;
+                            return lost.isEmpty() && fresh ? install(offer) : copyCheckpoint(round + 1);
+                        });
+            });
         }
-        return whole;
+
+        private Done beginCopy() throws IOException {
+            folder.beginCopy();
+            return Done.DONE;
+        }
+
+        private CompletableFuture<Done> install(FileCopier.Offer offer) {
+            StoredCheckpoint copy = offer.checkpoint();
+            return loop.blocking(() -> {
+                        folder.writeCheckpoint(copy);
+                        return Done.DONE;
+                    })
+                    .thenApply(done -> {
+                        suspects.clear();
+                        member.restore(copy.base());
+                        LOG.info(
+                                "{} copied the checkpoint at entry {} from node {}", shard, copy.index(), offer.node());
+                        return done;
+                    });
+        }
+
+        /**
+         * Makes sure of the files and of those that their parts name, and lists in {@link #lost} those that it can't have.
+         *
+         * @param trusted those that need only have the right size. It is called off the loop, but one call at a time.
+         * @param fetch gets one that is missing or damaged, and says whether it could
+         */
+        private CompletableFuture<Done> walk(
+                List<FileRef> files, Predicate<FileRef> trusted, Function<FileRef, CompletableFuture<Boolean>> fetch) {
+            lost.clear();
+            Deque<Callable<List<FileRef>>> lists = new ArrayDeque<>(List.of(() -> files));
+            Consumer<FileRef> found = file -> {
+                present.put(file.name(), file);
+                if (isPart(file)) {
+                    lists.add(() -> CheckpointPart.namedBy(store, file));
+                }
+            };
+            return Steps.drain(
+                    lists,
+                    list -> loop.blocking(() -> list.call().stream()
+                                    .collect(Collectors.partitioningBy(
+                                            file -> trusted.test(file) && folder.hasSizeOf(file))))
+                            .thenCompose(sure -> {
+                                sure.getOrDefault(true, List.of()).forEach(found);
+                                return Steps.drain(new ArrayDeque<>(sure.getOrDefault(false, List.of())), file -> {
+                                    present.remove(file.name());
+                                    return check.isIntact(file)
+                                            .thenCompose(intact -> intact
+                                                    ? CompletableFuture.completedFuture(true)
+                                                    : fetch.apply(file))
+                                            .thenAccept(have ->
+                                                    (have ? found : (Consumer<FileRef>) lost::add).accept(file));
+                                });
+                            }));
+        }
+
+        private static boolean isPart(FileRef file) {
+            return file.name().endsWith(CheckpointPart.SUFFIX);
+        }
     }
 }

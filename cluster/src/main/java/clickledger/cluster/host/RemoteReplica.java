@@ -15,8 +15,8 @@ public record RemoteReplica(Shards shards, ShardId shard, int node) {
 
     /** Fails with {@code NOT_FOUND} if there is none yet. */
     public CompletableFuture<Checkpoint> checkpoint() {
-        return shards.callNode(node, new FileSource.ReadManifest(shard), TIMEOUT_MS)
-                .thenApply(Manifest::checkpoint);
+        return shards.callNode(node, new FileSource.ReadCheckpoint(shard), TIMEOUT_MS)
+                .thenApply(StoredCheckpoint::checkpoint);
     }
 
     /** Unchecked. Fails with {@code NOT_FOUND} if the node has no file of that name and size. */

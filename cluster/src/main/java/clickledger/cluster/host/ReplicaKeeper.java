@@ -1,29 +1,33 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.net.Elapsed;
+import clickledger.cluster.group.Membership;
+import clickledger.cluster.group.PlaceReplicas;
+import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one replica running on this node. Every kind of trouble has the same cure: stop the replica, put its folder
- * right, and start it again. It has a thread of its own, so that one shard's wait for a disk or a copy holds up no other.
+ * Keeps one replica running on this node. Every kind of trouble has the same cure: stop the replica, put its folder right, and
+ * start it again. Its Raft member goes on meanwhile, unless the trouble is with the log. It runs on the node's loop, except
+ * where a method says otherwise.
  */
 final class ReplicaKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
@@ -32,19 +36,27 @@ final class ReplicaKeeper {
 
     final ShardId shard;
     final ShardFolder folder;
+
+    /** Names of files that a reader has found damaged. For any thread. */
     final Set<String> suspects = ConcurrentHashMap.newKeySet();
 
-    /** Completes when the thread has ended, because the node is stopping or the replica has been removed. */
-    final CompletableFuture<Void> finished = new CompletableFuture<>();
+    /** Completes when nothing touches the folder any more, because the node is stopping or the replica has been removed. */
+    final CompletableFuture<Done> finished = new CompletableFuture<>();
 
     private final HostServices services;
+    private final NodeLoop loop;
     private final Supplier<Replica.Factory> factory;
     private final LeaderSpread spread;
     private final Recovery recovery;
-    private final CompletableFuture<Ending> closed = new CompletableFuture<>();
+
+    /** Completes with {@code Closed} or {@code Removed}. */
+    private final CompletableFuture<Ending> last = new CompletableFuture<>();
+
+    private volatile @Nullable MemberWatch watch;
     private volatile @Nullable ReplicaRun run;
-    private volatile long invitedMs = Elapsed.nowMs() - Membership.INVITATION_MS;
     private volatile boolean inTransit;
+    private CompletableFuture<Done> pause = Steps.done();
+    private long invitedUntilMs;
     private long pauseMs = FIRST_PAUSE_MS;
 
     ReplicaKeeper(
@@ -58,40 +70,79 @@ final class ReplicaKeeper {
         this.shard = shard;
         this.factory = factory;
         this.spread = spread;
-        folder = new ShardFolder(services.config().dataDir(), shard);
-        recovery = new Recovery(
-                services, shard, folder, suspects, services.catchUpPace().until(closed::isDone));
+        loop = services.loop();
+        folder = new ShardFolder(services.machine().data(), shard);
+        recovery = new Recovery(services, shard, folder, suspects);
+        invitedUntilMs = loop.elapsedMs();
     }
 
-    /** Starts the thread once {@code ready} has completed. */
+    /** Starts once {@code ready} has completed. */
     void start(CompletableFuture<?> ready) {
-        Thread.ofPlatform().name(shard + "-keeper").daemon().start(() -> {
-            try {
-                CompletableFuture.anyOf(ready, closed).join();
-                keep();
-            } finally {
-                finished.complete(null);
-            }
-        });
+        var _ = CompletableFuture.anyOf(ready, last)
+                .thenCompose(_ -> Steps.repeat(() -> !last.isDone(), this::runAndRest))
+                .thenCompose(_ -> closeMember())
+                .thenCompose(_ -> last.join() instanceof Ending.Removed ? delete() : Steps.done())
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        LOG.error("{} could not be put away", shard, failure);
+                    }
+                    finished.complete(Done.DONE);
+                });
     }
 
+    /** For any thread. */
     @Nullable
     ReplicaRun run() {
         return run;
     }
 
+    /** Null while the log is closed. For any thread. */
+    @Nullable
+    RaftMember member() {
+        MemberWatch current = watch;
+        return current == null ? null : current.member;
+    }
+
     void invited() {
-        invitedMs = Elapsed.nowMs();
+        invitedUntilMs = loop.elapsedMs() + Membership.INVITATION_MS;
     }
 
+    /** The leader has ruled so, but it may not know yet of an invitation by another. */
+    void unwanted() {
+        if (loop.elapsedMs() >= invitedUntilMs) {
+            end(new Ending.Removed());
+        }
+    }
+
+    void close() {
+        end(new Ending.Closed());
+    }
+
+    void check() {
+        MemberWatch current = watch;
+        if (current != null && !last.isDone() && !current.member.failure().isDone()) {
+            current.check(run);
+        }
+    }
+
+    /** For any thread. */
     CompletableFuture<?> handle(Request<?> request) {
-        ReplicaRun current = run;
-        return current == null
-                ? CompletableFuture.failedFuture(ReplicaRun.catchingUp(shard, services.self()))
-                : current.handle(request);
+        MemberWatch current = watch;
+        ReplicaRun running = run;
+        if (current == null || running == null) {
+            return CompletableFuture.failedFuture(ReplicaRun.catchingUp(shard, services.self()));
+        }
+        return switch (request) {
+            case Membership.Apply apply -> Steps.done().thenComposeAsync(_ -> current.membership.judge(apply), loop);
+            case PlaceReplicas place -> Steps.done().thenComposeAsync(_ -> current.membership.step(place), loop);
+            default -> running.handle(request);
+        };
     }
 
-    /** Nothing for a replica that has yet to serve after a move here, or is leaving: the node is no less ready for it. */
+    /**
+     * Nothing for a replica that has yet to serve after a move here, or is leaving: the node is no less ready for it. For any
+     * thread.
+     */
     Optional<ReplicaReport> report() {
         ReplicaRun current = run;
         ReplicaReport report =
@@ -102,82 +153,120 @@ final class ReplicaKeeper {
         return inTransit ? Optional.empty() : Optional.of(report);
     }
 
-    void close() {
-        closed.complete(new Ending.Closed());
+    private void end(Ending why) {
+        last.complete(why);
+        endRun(why);
+        pause.complete(Done.DONE);
+    }
+
+    private void endRun(Ending why) {
         ReplicaRun current = run;
         if (current != null) {
-            current.end(new Ending.Closed());
+            current.end(why);
         }
     }
 
-    private void keep() {
-        while (!closed.isDone()) {
-            long startMs = Elapsed.nowMs();
-            try {
-                switch (runOnce()) {
-                    case Ending.Closed _, Ending.Unseated _ -> {}
-                    case Ending.Failed(Throwable cause) -> failed(cause, startMs);
-                    case Ending.Behind(long index) -> recovery.needCheckpoint(index);
-                    case Ending.Retired(String why) -> recovery.retire(why);
-                    case Ending.Removed _ -> {
-                        LOG.info("{} has no replica on this node any more, so its folder is deleted", shard);
-                        inTransit = true;
-                        folder.delete();
-                        services.identity().mark(shard).reset(null);
-                        services.identity().vetting().disown(shard);
-                        return;
+    private CompletableFuture<Done> runAndRest() {
+        long startMs = loop.elapsedMs();
+        return openMember()
+                .thenCompose(this::runOnce)
+                .exceptionally(Ending.Failed::new)
+                .thenCompose(ending -> {
+                    RaftMember member = member();
+                    if (member != null && member.failure().isDone()) {
+                        return closeMember()
+                                .thenCompose(_ -> rest(member.failure().join(), startMs));
                     }
-                }
-            } catch (Throwable failure) {
-                failed(failure, startMs);
-            }
-        }
+                    return ending instanceof Ending.Failed(Throwable cause) ? rest(cause, startMs) : Steps.done();
+                });
     }
 
-    private Ending runOnce() throws IOException {
-        Replica.Factory replicas = factory.get();
-        ReplicaRun current = new ReplicaRun(services, shard, folder, recovery.prepare(replicas), suspects);
-        try {
-            current.start(replicas);
-            run = current;
-            RunWatch watch = new RunWatch(services, current, recovery, spread, () -> invitedMs);
-            while (!closed.isDone() && !await(current.ending, watch.intervalMs())) {
-                watch.check();
-            }
-            return current.ending.getNow(new Ending.Closed());
-        } finally {
+    private CompletableFuture<RaftMember> openMember() {
+        RaftMember open = member();
+        if (open != null && !open.failure().isDone()) {
+            return CompletableFuture.completedFuture(open);
+        }
+        return closeMember()
+                .thenCompose(_ -> recovery.load())
+                .thenCompose(_ -> services.identity().openLog(shard, checkpointBase()))
+                .thenApply(log -> {
+                    RaftMember member = new RaftMember(shard, log, services.machine(), services.raft());
+                    var _ = member.failure().thenAccept(cause -> endRun(new Ending.Failed(cause)));
+                    member.restore(checkpointBase());
+                    watch = new MemberWatch(services, this, member, spread);
+                    return member;
+                });
+    }
+
+    private Base checkpointBase() {
+        StoredCheckpoint checkpoint = folder.checkpoint();
+        return checkpoint == null ? Base.EMPTY : checkpoint.base();
+    }
+
+    private CompletableFuture<Done> closeMember() {
+        RaftMember member = member();
+        watch = null;
+        return member == null ? Steps.done() : member.close();
+    }
+
+    private CompletableFuture<Ending> runOnce(RaftMember member) {
+        BooleanSupplier cancelled = () -> last.isDone() || member.failure().isDone();
+        return loop.blocking(factory::get)
+                .thenCompose(replicas -> loop.blocking(folder::openStore).thenCompose(store -> {
+                    CompletableFuture<Ending> ending = recovery.prepare(
+                                    member,
+                                    replicas,
+                                    store,
+                                    services.catchUpPace().until(cancelled))
+                            .thenCompose(_ -> cancelled.getAsBoolean()
+                                    ? CompletableFuture.completedFuture(new Ending.Closed())
+                                    : serve(new ReplicaRun(services, member, folder, store, suspects), replicas));
+                    return Steps.andFinally(
+                            ending,
+                            () -> loop.blocking(() -> {
+                                store.close();
+                                return Done.DONE;
+                            }));
+                }));
+    }
+
+    private CompletableFuture<Ending> serve(ReplicaRun current, Replica.Factory replicas) {
+        run = current;
+        current.start(replicas);
+        return Steps.andFinally(loop.adopt(current.ending), () -> {
             run = null;
-            current.close();
-        }
+            return current.close();
+        });
     }
 
-    private void failed(Throwable failure, long startMs) {
-        if (closed.isDone()) {
-            return;
+    private CompletableFuture<Done> rest(Throwable failure, long startMs) {
+        if (last.isDone()) {
+            return Steps.done();
         }
-        services.incidents().replicaFailed();
         Throwable cause = Refusal.unwrap(failure);
+        services.incidents().replicaFailed();
         if (cause instanceof DamagedFileException damage) {
             suspects.add(damage.file());
         }
-        boolean repeated = Elapsed.nowMs() - startMs < MAX_PAUSE_MS;
+        boolean repeated = loop.elapsedMs() - startMs < MAX_PAUSE_MS;
         pauseMs = repeated ? Math.min(MAX_PAUSE_MS, pauseMs * 2) : FIRST_PAUSE_MS;
         if (pauseMs == MAX_PAUSE_MS || cause instanceof IOException || cause instanceof DamagedFileException) {
             LOG.warn("{} stopped, and starts again in {} ms: {}", shard, pauseMs, cause.toString());
         } else {
             LOG.error("{} stopped, and starts again from its checkpoint in {} ms", shard, pauseMs, cause);
         }
-        await(closed, pauseMs);
+        pause = loop.after(pauseMs);
+        return pause;
     }
 
-    private static boolean await(CompletableFuture<Ending> ending, long timeoutMs) {
-        try {
-            ending.get(timeoutMs, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        } catch (ExecutionException | TimeoutException _) {
-            return false;
-        }
-        return ending.isDone();
+    private CompletableFuture<Done> delete() {
+        LOG.info("{} has no replica on this node any more, so its folder is deleted", shard);
+        inTransit = true;
+        return services.identity()
+                .deleteLog(shard)
+                .thenCompose(_ -> loop.blocking(() -> {
+                    folder.delete();
+                    return Done.DONE;
+                }));
     }
 }

@@ -1,37 +1,37 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.identity.Mark;
+import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.group.StateMachine;
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.ReplicaLoop;
 import clickledger.cluster.net.ReplicaReport;
-import clickledger.cluster.raft.RaftMember;
-import clickledger.cluster.raft.RaftOwner;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import clickledger.storage.disk.DiskFileStore;
-import java.io.IOException;
+import clickledger.raft.Entry;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One life of a replica: from a checkpoint, with its Raft member and its loop, until anything goes wrong. */
-final class ReplicaRun implements RaftOwner {
+/** One life of a replica: from a checkpoint, on a loop of its own, until anything goes wrong. */
+final class ReplicaRun implements StateMachine {
     private static final int MAX_OPEN_REQUESTS = 50_000;
-    private static final long MAX_BACKLOG_BYTES = 64 << 20;
-
-    /** While a replica opens and replays, its log must keep up with the leader's, or it would have to start over. */
-    private static final long MAX_OPENING_BACKLOG_BYTES = 2L << 30;
 
     final ShardId shard;
-    final FetchPace fetchPace = new FetchPace();
     final ShardFolder folder;
-    final DiskFileStore files;
-    final ThreadLoop loop;
+    final Disk.Store files;
+    final ReplicaLoop loop;
     final RaftMember member;
     final Applier applier;
     final CompletableFuture<Ending> ending = new CompletableFuture<>();
@@ -40,34 +40,41 @@ final class ReplicaRun implements RaftOwner {
     final Set<String> suspects;
 
     private final HostServices services;
-    private final Membership membership;
     private final Map<Long, CompletableFuture<Object>> openRequests = new ConcurrentHashMap<>();
     private final AtomicLong requestIds = new AtomicLong();
+
+    /** The copies into its folder that are under way. Confined to the node's loop. */
+    private final List<CompletableFuture<?>> copies = new ArrayList<>();
+
     private volatile @Nullable Replica replica;
     private volatile boolean caughtUp;
-    private volatile boolean fit;
     private volatile boolean lacksRoom;
 
-    ReplicaRun(HostServices services, ShardId shard, ShardFolder folder, RaftMember.Origin origin, Set<String> suspects)
-            throws IOException {
+    ReplicaRun(HostServices services, RaftMember member, ShardFolder folder, Disk.Store files, Set<String> suspects) {
         this.services = services;
-        this.shard = shard;
+        this.member = member;
         this.folder = folder;
+        this.files = files;
         this.suspects = suspects;
-        files = new DiskFileStore(folder.files());
-        loop = new ThreadLoop(
-                shard.toString(), services.workers(), this::failed, damage -> suspects.add(damage.file()));
-        member = new RaftMember(services.raft(), shard, origin, this);
-        applier = new Applier(member, loop, origin.base(), services.peers()::announce);
-        membership = new Membership(services, shard, member);
+        shard = member.shard();
+        loop = services.machine().newReplicaLoop(shard.toString(), this::failed, damage -> suspects.add(damage.file()));
+        StoredCheckpoint start = folder.checkpoint();
+        applier = new Applier(
+                member, services.loop(), loop, start == null ? -1 : start.index(), services.peers()::announce);
+        lacksRoom = services.space().isLow();
     }
 
-    void start(Replica.Factory factory) throws IOException {
-        Manifest manifest = folder.manifest();
-        member.start();
+    static Refusal catchingUp(ShardId shard, int node) {
+        return new Refusal(Refusal.Code.UNAVAILABLE, shard + " is not serving on node " + node);
+    }
+
+    /** On the node's loop. */
+    void start(Replica.Factory factory) {
+        StoredCheckpoint start = folder.checkpoint();
+        member.attach(this);
         loop.execute(() -> {
-            Replica opened =
-                    factory.open(new RunContext(this, services), manifest == null ? null : manifest.checkpoint());
+            Replica opened = factory.open(
+                    new RunContext(this, services, new FetchPace()), start == null ? null : start.checkpoint());
             replica = opened;
             applier.begin(opened);
         });
@@ -86,15 +93,13 @@ final class ReplicaRun implements RaftOwner {
             openRequests.remove(id);
             return CompletableFuture.failedFuture(catchingUp(shard, services.self()));
         }
-        loop.execute(() -> dispatch(request).whenComplete((value, failure) -> {
-            openRequests.remove(id);
-            settle(answer, value, failure);
-        }));
+        loop.execute(() -> {
+            var _ = dispatch(request).whenComplete((value, failure) -> {
+                openRequests.remove(id);
+                settle(answer, value, failure);
+            });
+        });
         return answer;
-    }
-
-    static Refusal catchingUp(ShardId shard, int node) {
-        return new Refusal(Refusal.Code.UNAVAILABLE, shard + " is not serving on node " + node);
     }
 
     boolean isServing() {
@@ -102,16 +107,15 @@ final class ReplicaRun implements RaftOwner {
     }
 
     boolean isLeading() {
-        return !loop.isStopped() && applier.leadingTerm() >= 0;
-    }
-
-    /** Whether it leads, and another replica could take over. */
-    boolean hasSuccessor() {
-        return isLeading() && !member.leadership().successors(0).isEmpty();
+        return !loop.isStopped() && member.status().leadsIn(applier.leadingTerm());
     }
 
     boolean isOpen() {
-        return replica != null;
+        return replica != null && !loop.isStopped();
+    }
+
+    boolean hasCaughtUp() {
+        return caughtUp;
     }
 
     void setCaughtUp() {
@@ -119,9 +123,8 @@ final class ReplicaRun implements RaftOwner {
         services.peers().announce();
     }
 
-    void setHealth(boolean fitToLead, boolean quorumLacksRoom) {
-        fit = fitToLead;
-        lacksRoom = quorumLacksRoom;
+    void setLacksRoom(boolean lacks) {
+        lacksRoom = lacks;
     }
 
     boolean lacksRoom() {
@@ -129,20 +132,25 @@ final class ReplicaRun implements RaftOwner {
     }
 
     ReplicaReport report() {
-        long leadingTerm = applier.leadingTerm();
-        boolean leading = leadingTerm >= 0 && !loop.isStopped();
+        RaftMember.Status status = member.status();
+        boolean leading = !loop.isStopped() && status.leadsIn(applier.leadingTerm());
         return new ReplicaReport(
-                shard,
-                isServing(),
-                leading,
-                leading ? leadingTerm : member.term(),
-                applier.appliedIndex(),
-                member.voters().nodes());
+                shard, isServing(), leading, status.term(), applier.appliedIndex(), status.voterNodes());
     }
 
-    /** What other nodes may hold this replica to. */
-    Mark committedMark(Mark own) {
-        return new Mark(own.incarnation(), own.ballot(), Math.min(own.index(), applier.appliedIndex()));
+    /** Runs a copy into this replica's folder, on the node's loop. The run's end cancels it, and waits for it. */
+    <T> CompletableFuture<T> copy(Pacer pacer, Function<FileCopier, CompletableFuture<T>> work) {
+        if (loop.isStopped()) {
+            return CompletableFuture.failedFuture(new CancellationException("the replica has stopped"));
+        }
+        CompletableFuture<T> copy = work.apply(new FileCopier(services, shard, files, pacer.until(loop::isStopped)));
+        copies.removeIf(CompletableFuture::isDone);
+        copies.add(copy.handle((_, _) -> Done.DONE));
+        return copy;
+    }
+
+    void failed(Throwable cause) {
+        end(new Ending.Failed(cause));
     }
 
     void end(Ending why) {
@@ -150,46 +158,24 @@ final class ReplicaRun implements RaftOwner {
         ending.complete(why);
     }
 
-    /** Returns once nothing of this run touches the folder any more. */
-    void close() throws IOException {
-        end(new Ending.Closed());
+    /** On the node's loop, after its end. Completes there once nothing of this run touches the folder any more. */
+    CompletableFuture<?> close() {
+        member.detach();
         services.peers().announce();
         Refusal stopped = new Refusal(Refusal.Code.UNKNOWN, shard + " stopped on node " + services.self());
         openRequests.values().forEach(answer -> answer.completeExceptionally(stopped));
-        try (files) {
-            try {
-                member.close();
-            } finally {
-                loop.finish(this::closeReplica).join();
-            }
-        }
+        copies.add(loop.finish(this::closeReplica));
+        return services.loop().adopt(CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new)));
     }
 
     @Override
-    public void committed() {
-        if (applier.appliedIndex() < member.commitIndex()) {
-            applier.wake();
-        }
+    public void committed(long index, Entry entry) {
+        applier.add(index, entry);
     }
 
     @Override
-    public void roleChanged() {
+    public void wake() {
         applier.wake();
-    }
-
-    @Override
-    public void failed(Throwable cause) {
-        end(new Ending.Failed(cause));
-    }
-
-    @Override
-    public void needsCheckpoint(long index) {
-        end(new Ending.Behind(index));
-    }
-
-    @Override
-    public void forgot(String what) {
-        end(new Ending.Retired(what));
     }
 
     @Override
@@ -198,27 +184,13 @@ final class ReplicaRun implements RaftOwner {
     }
 
     @Override
-    public long maxBacklogBytes() {
-        return caughtUp ? MAX_BACKLOG_BYTES : MAX_OPENING_BACKLOG_BYTES;
-    }
-
-    @Override
-    public boolean fitToLead() {
-        return fit;
-    }
-
-    @Override
-    public boolean diskLow() {
-        return services.space().isLow();
+    public void needsCheckpoint() {
+        end(new Ending.Behind());
     }
 
     private CompletableFuture<?> dispatch(Request<?> request) {
         try {
-            return switch (request) {
-                case Membership.Apply apply -> applier.readBarrier().thenApply(_ -> membership.judge(apply));
-                case PlaceReplicas place -> applier.readBarrier().thenApply(_ -> membership.step(place));
-                default -> Objects.requireNonNull(replica).handle(request);
-            };
+            return Objects.requireNonNull(replica).handle(request);
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }

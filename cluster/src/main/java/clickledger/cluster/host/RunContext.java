@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.raft.LogBase;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
@@ -13,12 +12,11 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The real world, as one run of a replica sees it. */
-record RunContext(ReplicaRun run, HostServices services) implements ReplicaContext, Shards {
+record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace) implements ReplicaContext, Shards {
     @Override
     public ShardId shard() {
         return run.shard;
@@ -61,32 +59,35 @@ record RunContext(ReplicaRun run, HostServices services) implements ReplicaConte
 
     @Override
     public CompletableFuture<Done> save(Checkpoint checkpoint) {
-        Optional<LogBase> base = run.applier.baseAt(checkpoint.index());
+        long index = checkpoint.index();
+        if (index < 0 || index > run.appliedIndex()) {
+            // A replica that has applied nothing has nothing to save.
+            return run.loop.adopt(
+                    index > 0
+                            ? CompletableFuture.failedFuture(
+                                    new IllegalArgumentException("entry " + index + " has not been applied"))
+                            : Steps.done());
+        }
         List<FileRef> files = List.copyOf(checkpoint.files());
-        return run.loop.blocking(() -> {
-            if (base.isPresent()) {
-                run.folder.writeManifest(new Manifest(base.get(), checkpoint.state(), files));
-            } else if (run.folder.manifest() != null || checkpoint.index() > 0) {
-                throw new IllegalArgumentException("a checkpoint at entry " + checkpoint.index() + " is out of order");
-            }
-            return Done.DONE;
-        });
+        return run.loop
+                .adopt(CompletableFuture.supplyAsync(() -> run.member.log().baseAt(index), services.loop()))
+                .thenCompose(base -> run.loop.blocking(() -> {
+                    run.folder.writeCheckpoint(new StoredCheckpoint(base, checkpoint.state(), files));
+                    return Done.DONE;
+                }));
     }
 
-    /** Not paced: these copies must keep up with the clicks, whatever their rate. */
+    /** Not held to {@code copy.rate}: these copies must keep up with the clicks, whatever their rate. */
     @Override
     public CompletableFuture<Done> fetch(int node, FileRef file) {
-        Pacer pacer = new Pacer(run.fetchPace.bytesPerSecond(file.sizeBytes(), run.loop.elapsedMs()));
-        FileCopier copier = new FileCopier(services, run.shard, run.files, pacer.until(run.loop::isStopped));
-        return run.loop.blocking(() -> {
-            copier.copy(node, file);
-            return Done.DONE;
-        });
+        Pacer pacer = new Pacer(services.loop(), fetchPace.bytesPerSecond(file.sizeBytes(), run.loop.elapsedMs()));
+        return run.loop.adopt(Steps.done()
+                .thenComposeAsync(_ -> run.copy(pacer, copier -> copier.copy(node, file)), services.loop()));
     }
 
     @Override
     public List<Integer> voters() {
-        return run.member.voters().nodes();
+        return run.member.status().voterNodes();
     }
 
     @Override

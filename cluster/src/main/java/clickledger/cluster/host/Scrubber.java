@@ -1,157 +1,181 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.config.Setting;
-import clickledger.cluster.net.Elapsed;
+import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
-import java.io.IOException;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads all that the node's replicas store, slowly and for ever, and repairs what is damaged while the other copies
- * are still sound. Files that a reader has found damaged go first.
+ * Reads all that the node's replicas store, slowly and for ever, and repairs what is damaged while the other copies are still
+ * sound. Files that a reader has found damaged don't wait for it. It runs on the node's loop.
  */
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final long REST_MS = 10_000;
     private static final int PASSES_PER_LOG_CHECK = 6;
-    private static final long STEP_MS = 200;
 
     private final HostServices services;
-    private final Collection<ReplicaKeeper> keepers;
+    private final NodeLoop loop;
+    private final Supplier<List<ReplicaRun>> runs;
     private final Pacer pacer;
-    private final ArrayDeque<Check> pass = new ArrayDeque<>();
     private final Set<FileRef> stoppedFor = new HashSet<>();
     private long passes;
-    private long nextPassMs = Elapsed.nowMs();
 
-    private interface Check {
-        void run() throws IOException;
-    }
+    /** A file of a checkpoint: {@code listed} is the file itself, or the part that names it. */
+    private record Stored(FileRef file, FileRef listed) {}
 
-    Scrubber(HostServices services, Collection<ReplicaKeeper> keepers) {
+    Scrubber(HostServices services, Supplier<List<ReplicaRun>> runs) {
         this.services = services;
-        this.keepers = keepers;
-        pacer = new Pacer(services.config().settings().get(Setting.SCRUB_RATE));
+        this.runs = runs;
+        loop = services.loop();
+        pacer = new Pacer(loop, services.config().settings().get(Setting.SCRUB_RATE));
     }
 
-    /** Works for a short while, or for one file. */
-    void step() throws IOException {
-        for (ReplicaRun run : runs()) {
-            for (String name : List.copyOf(run.suspects)) {
-                checkSuspect(run, name);
+    /** Reads everything once, and rests. */
+    CompletableFuture<?> pass() {
+        boolean withLogs = passes++ % PASSES_PER_LOG_CHECK == 0;
+        return forEachRun(
+                        run -> (withLogs ? checkLogAndCheckpoint(run) : Steps.done()).thenCompose(_ -> checkFiles(run)))
+                .thenRun(services.incidents()::scrubPassEnded)
+                .thenCompose(_ -> loop.after(REST_MS));
+    }
+
+    CompletableFuture<?> checkSuspects() {
+        return forEachRun(run -> Steps.drain(new ArrayDeque<>(run.suspects), name -> checkSuspect(run, name)));
+    }
+
+    /** Trouble with one replica, such as its end, doesn't keep the others from being checked. */
+    private CompletableFuture<Done> forEachRun(Function<ReplicaRun, CompletableFuture<?>> check) {
+        return Steps.drain(
+                new ArrayDeque<>(runs.get()),
+                run -> check.apply(run)
+                        .whenComplete((_, failure) -> {
+                            if (failure != null && !run.ending.isDone()) {
+                                LOG.warn("{}: scrubbing failed, and is tried again: {}", run.shard, failure.toString());
+                            }
+                        })
+                        .handle((_, _) -> Done.DONE));
+    }
+
+    private CompletableFuture<Done> checkLogAndCheckpoint(ReplicaRun run) {
+        return run.copy(pacer, _ -> loop.blocking(run.folder::mendCheckpoint)).thenCompose(mended -> {
+            if (mended) {
+                LOG.warn("{}: its checkpoint was damaged on disk, and has been written again", run.shard);
             }
-        }
-        if (pass.isEmpty() && Elapsed.nowMs() >= nextPassMs) {
-            boolean withLogs = passes++ % PASSES_PER_LOG_CHECK == 0;
-            runs().forEach(run -> plan(run, withLogs));
-            pass.add(services.incidents()::scrubPassEnded);
-        }
-        long endMs = Elapsed.nowMs() + STEP_MS;
-        while (!pass.isEmpty() && Elapsed.nowMs() < endMs) {
-            nextPassMs = Elapsed.nowMs() + REST_MS;
-            pass.removeFirst().run();
-        }
+            return run.member.disk().scrub(pacer.until(run.ending::isDone)).whenComplete((_, failure) -> {
+                if (failure != null && !run.ending.isDone()) {
+                    run.member.fail(Refusal.unwrap(failure));
+                }
+            });
+        });
     }
 
-    private List<ReplicaRun> runs() {
-        return keepers.stream()
-                .flatMap(keeper -> Optional.ofNullable(keeper.run()).stream())
-                .filter(run -> !run.ending.isDone())
-                .toList();
+    private CompletableFuture<Done> checkFiles(ReplicaRun run) {
+        FileCheck check = new FileCheck(loop, run.folder, pacer.until(run.ending::isDone));
+        return Steps.drain(
+                new ArrayDeque<>(files(run)),
+                listed -> checkFile(run, new Stored(listed, listed), check)
+                        .thenCompose(_ -> run.copy(pacer, _ -> loop.blocking(() -> namedBy(run, listed))))
+                        .thenCompose(named -> Steps.drain(
+                                new ArrayDeque<>(named), file -> checkFile(run, new Stored(file, listed), check))));
     }
 
-    private void plan(ReplicaRun run, boolean withLog) {
-        IntConsumer pace = pacer.until(run.ending::isDone);
-        if (withLog) {
-            pass.add(() -> checkLogAndManifest(run, pace));
+    private CompletableFuture<?> checkFile(ReplicaRun run, Stored stored, FileCheck check) {
+        if (!isNeeded(run, stored)) {
+            return Steps.done();
         }
-        files(run).forEach(file -> pass.add(() -> checkFile(run, file, pace)));
+        return check.isIntact(stored.file())
+                .thenCompose(intact -> intact || !isNeeded(run, stored) ? Steps.done() : repair(run, stored));
     }
 
-    private void checkFile(ReplicaRun run, FileRef file, IntConsumer pace) {
-        if (!run.ending.isDone()
-                && !run.folder.holdsIntact(file, pace)
-                && needed(run).anyMatch(file::equals)) {
-            repair(run, file);
-        }
-        namedBy(run, file).forEach(named -> pass.addFirst(() -> checkFile(run, named, pace)));
+    private CompletableFuture<?> checkSuspect(ReplicaRun run, String name) {
+        return run.copy(pacer, _ -> loop.blocking(() -> find(run, name))).thenCompose(stored -> {
+            if (stored.isEmpty()) {
+                // No checkpoint names it yet, so replaying the log will write it again.
+                run.failed(new DamagedFileException(name, "a reader found it so"));
+                return Steps.done();
+            }
+            FileCheck check =
+                    new FileCheck(loop, run.folder, services.catchUpPace().until(run.ending::isDone));
+            return checkFile(run, stored.get(), check).thenApply(_ -> {
+                if (!run.ending.isDone()) {
+                    run.files.forget(name);
+                    run.suspects.remove(name);
+                }
+                return Done.DONE;
+            });
+        });
     }
 
-    private void checkLogAndManifest(ReplicaRun run, IntConsumer pace) throws IOException {
-        if (run.ending.isDone()) {
-            return;
-        }
-        if (run.folder.restoreManifest()) {
-            LOG.warn("{}: its checkpoint was damaged on disk, and has been written again", run.shard);
-        }
-        if (!run.folder.log().isSound(run.member.syncedIndex(), pace)) {
-            run.failed(new IOException("a log segment is damaged"));
-        }
+    private CompletableFuture<Done> repair(ReplicaRun run, Stored stored) {
+        FileRef file = stored.file();
+        return run.copy(
+                services.catchUpPace(),
+                copier -> copier.copyFromAny(file, 0).thenCompose(copied -> {
+                    if (copied) {
+                        services.incidents().repaired(run.shard, file.name());
+                        LOG.warn(
+                                "{}: {} was damaged, and has been copied again from another replica",
+                                run.shard,
+                                file.name());
+                        return Steps.done();
+                    }
+                    return isNeeded(run, stored) ? stopIfCurable(run, file, copier) : Steps.done();
+                }));
     }
 
-    private void checkSuspect(ReplicaRun run, String name) {
-        Optional<FileRef> listed =
-                needed(run).filter(file -> file.name().equals(name)).findFirst();
-        if (listed.isEmpty()) {
-            // No checkpoint names it yet, so replaying the log will write it again.
-            run.failed(new DamagedFileException(name, "a reader found it so"));
-            return;
-        }
-        if (!run.folder.holdsIntact(listed.get(), services.catchUpPace().until(run.ending::isDone))) {
-            repair(run, listed.get());
-        }
-        if (!run.ending.isDone()) {
-            run.files.forget(name);
-            run.suspects.remove(name);
-        }
+    /** A replica stops for a damaged file only if that may cure it. The first stop lets it try to rebuild the file from its others. */
+    private CompletableFuture<Done> stopIfCurable(ReplicaRun run, FileRef file, FileCopier copier) {
+        long ownIndex = Objects.requireNonNull(run.folder.checkpoint()).index();
+        CompletableFuture<Boolean> curable = stoppedFor.add(file)
+                ? CompletableFuture.completedFuture(true)
+                : copier.hasCheckpointWithout(List.of(file), ownIndex);
+        return curable.thenApply(mayHelp -> {
+            if (mayHelp) {
+                run.failed(new DamagedFileException(file.name(), "no replica in reach has the same file"));
+            } else {
+                services.incidents().cannotRepair(run.shard, file.name());
+                LOG.error("{}: {} is damaged, and no replica in reach can repair it yet", run.shard, file.name());
+            }
+            return Done.DONE;
+        });
     }
 
-    /** A replica stops for a damaged file only if that may cure it. Otherwise it serves what it can. */
-    private void repair(ReplicaRun run, FileRef file) {
-        FileCopier copier = new FileCopier(
-                services, run.shard, run.files, services.catchUpPace().until(run.ending::isDone));
-        if (run.loop.offLoop(() -> copier.copyFromAny(file, 0))) {
-            services.incidents().repaired(run.shard, file.name());
-            LOG.warn("{}: {} was damaged, and has been copied again from another replica", run.shard, file.name());
-            return;
-        }
-        Manifest own = run.folder.manifest();
-        if (own == null || needed(run).noneMatch(file::equals)) {
-            return;
-        }
-        // The first stop lets the replica try to rebuild the file from its others.
-        if (stoppedFor.add(file) || copier.hasCheckpointWithout(List.of(file), own.index())) {
-            run.failed(new DamagedFileException(file.name(), "no replica in reach has the same file"));
-        } else {
-            services.incidents().cannotRepair(run.shard, file.name());
-            LOG.error("{}: {} is damaged, and no replica in reach can repair it yet", run.shard, file.name());
-        }
+    private static Optional<Stored> find(ReplicaRun run, String name) {
+        List<FileRef> files = files(run);
+        return Stream.concat(
+                        files.stream().map(listed -> new Stored(listed, listed)),
+                        files.reversed().stream()
+                                .flatMap(listed -> namedBy(run, listed).stream().map(file -> new Stored(file, listed))))
+                .filter(stored -> stored.file().name().equals(name))
+                .findFirst();
     }
 
-    /** The checkpoint's files, and those that its parts name. */
-    private static Stream<FileRef> needed(ReplicaRun run) {
-        return files(run).stream().flatMap(file -> Stream.concat(Stream.of(file), namedBy(run, file).stream()));
+    private static boolean isNeeded(ReplicaRun run, Stored stored) {
+        return !run.ending.isDone() && files(run).contains(stored.listed());
     }
 
     private static List<FileRef> namedBy(ReplicaRun run, FileRef file) {
-        return run.ending.isDone()
-                ? List.of()
-                : CheckpointPart.namedByIfSound(run.files, file).orElse(List.of());
+        return CheckpointPart.namedByIfSound(run.files, file).orElse(List.of());
     }
 
     private static List<FileRef> files(ReplicaRun run) {
-        Manifest manifest = run.folder.manifest();
-        return manifest == null ? List.of() : manifest.files();
+        StoredCheckpoint checkpoint = run.folder.checkpoint();
+        return checkpoint == null ? List.of() : checkpoint.files();
     }
 }

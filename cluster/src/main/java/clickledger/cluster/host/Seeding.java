@@ -2,11 +2,12 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
-import clickledger.cluster.identity.DiskIdentity;
-import clickledger.cluster.identity.PeerId;
-import clickledger.cluster.raft.RaftMember;
+import clickledger.cluster.disks.DiskIdentity;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
+import clickledger.raft.Voters;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,15 +31,15 @@ public record Seeding(NodeConfig config) {
     }
 
     public Path filesFolder(ShardId shard) {
-        return new ShardFolder(config.dataDir(), shard).files();
+        return config.dataDir().resolve(ShardFolder.filesOf(shard));
     }
 
     /** The files must be in {@link #filesFolder} already. */
     public void install(ShardId shard, byte[] state, List<FileRef> files) throws IOException {
-        List<PeerId> founders = config.definition().placement().nodes(shard).stream()
-                .map(node -> PeerId.founder(config.spec().clusterId(), node))
-                .toList();
-        new ShardFolder(config.dataDir(), shard)
-                .writeManifest(new Manifest(RaftMember.seedBase(founders), state, files));
+        // The founders' ids are drawn later, so whoever copies this checkpoint learns them from the next entry.
+        StoredCheckpoint.write(
+                new LocalDisk(config.dataDir()),
+                shard,
+                new StoredCheckpoint(new Base(1, 1, Voters.UNKNOWN), state, files));
     }
 }

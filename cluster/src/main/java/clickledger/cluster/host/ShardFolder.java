@@ -1,162 +1,118 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.identity.PeerId;
-import clickledger.cluster.raft.LogFolder;
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.SmallFile;
+import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
-import clickledger.storage.disk.Durable;
-import clickledger.storage.disk.FileChecksum;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
-import java.util.function.IntConsumer;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Where one replica keeps its identity, log, checkpoint and files. */
+/** Where one replica keeps its checkpoint and files. Its calls wait for the disk, unless they say otherwise. */
 final class ShardFolder {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
+    private final Disk disk;
     private final ShardId shard;
-    private final Path root;
-    private volatile @Nullable Manifest manifest;
+    private volatile @Nullable StoredCheckpoint checkpoint;
 
-    ShardFolder(Path dataDir, ShardId shard) {
+    ShardFolder(Disk disk, ShardId shard) {
+        this.disk = disk;
         this.shard = shard;
-        root = dataDir.resolve(shard.toString());
     }
 
-    boolean exists() {
-        return Files.isDirectory(root);
+    static String filesOf(ShardId shard) {
+        return shard + "/files";
     }
 
-    boolean hasLog() {
-        return Files.isDirectory(root.resolve("log"));
+    Disk disk() {
+        return disk;
     }
 
-    Path files() {
-        return root.resolve("files");
+    /** It doesn't wait. */
+    String pathOf(String file) {
+        return filesOf(shard) + "/" + file;
     }
 
-    LogFolder log() {
-        return new LogFolder(root.resolve("log"), shard);
+    Disk.Store openStore() {
+        return disk.openStore(filesOf(shard));
     }
 
-    /** @throws DamagedFileException if it is there but unreadable */
-    Optional<PeerId> readIdentity() throws IOException {
-        return Durable.read(root.resolve("identity"), FORMAT, PeerId.class);
-    }
-
-    /**
-     * Starts an empty log. The checkpoint stays, because it holds only committed entries. The old log is set aside until
-     * the replica serves again, since it may turn out to be the last copy of some.
-     */
-    void assume(PeerId identity) throws IOException {
-        Durable.createDirectories(root);
-        remove("identity");
-        if (hasLog()) {
-            if (Files.exists(retiredLog())) {
-                FileUtils.deleteFully(root.resolve("log"));
-            } else {
-                Files.move(root.resolve("log"), retiredLog());
-            }
-            Durable.syncDirectory(root);
-        }
-        Durable.write(root.resolve("identity"), FORMAT, identity);
-    }
-
-    void dropRetiredLog() throws IOException {
-        if (Files.exists(retiredLog())) {
-            FileUtils.deleteFully(retiredLog());
-        }
-    }
-
-    /** The checkpoint last read or written, unless a copy is replacing its files. */
+    /** The checkpoint last read or written, unless a copy is replacing its files. It doesn't wait. */
     @Nullable
-    Manifest manifest() {
-        return manifest;
+    StoredCheckpoint checkpoint() {
+        return checkpoint;
     }
 
-    /** @throws DamagedFileException if it is there but unreadable */
-    @Nullable
-    Manifest readManifest() throws IOException {
-        manifest = null;
-        Manifest stored =
-                Durable.read(root.resolve("checkpoint"), FORMAT, Manifest.class).orElse(null);
-        manifest = isCopying() ? null : stored;
-        return stored;
+    Optional<StoredCheckpoint> usable() throws IOException {
+        return isCopying() ? Optional.empty() : stored();
     }
 
-    /** Writes the manifest again if the stored one is not sound, and says whether it had to. */
-    synchronized boolean restoreManifest() throws IOException {
-        Manifest known = manifest;
-        boolean lost;
+    /** Reads the checkpoint again. A damaged one is deleted, and then the exception says so. */
+    synchronized void load() throws IOException {
+        checkpoint = null;
         try {
-            lost = known != null
-                    && Durable.read(root.resolve("checkpoint"), FORMAT, Manifest.class)
-                            .isEmpty();
-        } catch (DamagedFileException _) {
-            lost = true;
+            checkpoint = usable().orElse(null);
+        } catch (DamagedFileException | UnreadableException e) {
+            disk.delete(shard + "/checkpoint");
+            throw new DamagedFileException(shard + "/checkpoint", e.toString());
         }
-        if (lost && known != null) {
-            writeManifest(known);
+    }
+
+    /** Writes the checkpoint again if the stored one is not sound, and says whether it had to. */
+    synchronized boolean mendCheckpoint() throws IOException {
+        StoredCheckpoint known = checkpoint;
+        if (known == null || isStoredSoundly()) {
+            return false;
         }
-        return lost;
+        writeCheckpoint(known);
+        return true;
     }
 
-    synchronized void writeManifest(Manifest next) throws IOException {
-        Durable.write(root.resolve("checkpoint"), FORMAT, next);
-        remove("copying");
-        manifest = next;
+    synchronized void writeCheckpoint(StoredCheckpoint next) throws IOException {
+        SmallFile.write(disk, shard + "/checkpoint", FORMAT, next);
+        if (isCopying()) {
+            disk.delete(shard + "/copying");
+        }
+        checkpoint = next;
     }
 
-    synchronized void dropManifest() throws IOException {
-        manifest = null;
-        remove("checkpoint");
-        remove("copying");
-    }
-
-    /** From now until the next manifest, a file may hold another replica's bytes under a name that ours uses. */
+    /** From now until the next checkpoint, a file may hold another replica's bytes under a name that ours uses. */
     synchronized void beginCopy() throws IOException {
-        manifest = null;
-        Durable.replace(root.resolve("copying"), new byte[0]);
+        checkpoint = null;
+        disk.replace(shard + "/copying", new byte[0]);
     }
 
     boolean isCopying() {
-        return Files.exists(root.resolve("copying"));
+        return disk.exists(shard + "/copying");
     }
 
     boolean hasSizeOf(FileRef file) {
-        Path path = files().resolve(file.name());
-        return Files.isRegularFile(path) && path.toFile().length() == file.sizeBytes();
+        return disk.sizeBytes(pathOf(file.name())) == file.sizeBytes();
     }
 
-    /** Reads the whole file, telling {@code pace} of each piece. */
-    boolean holdsIntact(FileRef file, IntConsumer pace) {
+    /** The log must be gone already. What a replica never writes stays. */
+    synchronized void delete() throws IOException {
+        checkpoint = null;
+        disk.delete(shard + "/checkpoint");
+        disk.delete(shard + "/copying");
+        disk.delete(filesOf(shard));
+        if (disk.list(shard.toString()).stream().allMatch(name -> name.endsWith(".draft"))) {
+            disk.delete(shard.toString());
+        }
+    }
+
+    private boolean isStoredSoundly() throws IOException {
         try {
-            return hasSizeOf(file) && FileChecksum.of(files().resolve(file.name()), pace) == file.crc32c();
-        } catch (IOException _) {
+            return stored().isPresent();
+        } catch (DamagedFileException | UnreadableException _) {
             return false;
         }
     }
 
-    void delete() throws IOException {
-        if (exists()) {
-            remove("identity");
-            dropManifest();
-            FileUtils.deleteFully(root);
-        }
-    }
-
-    private Path retiredLog() {
-        return root.resolve("log.retired");
-    }
-
-    private void remove(String name) throws IOException {
-        if (Files.deleteIfExists(root.resolve(name))) {
-            Durable.syncDirectory(root);
-        }
+    private Optional<StoredCheckpoint> stored() throws IOException {
+        return SmallFile.read(disk, shard + "/checkpoint", FORMAT, StoredCheckpoint.class);
     }
 }

@@ -40,6 +40,8 @@ public final class PhysicalLog implements RaftLog {
 
         boolean isVouchedForBy(int node);
 
+        void heard(MemberId member, Mark mark);
+
         /** The log must never be believed again. */
         void disown();
 
@@ -110,6 +112,16 @@ public final class PhysicalLog implements RaftLog {
     }
 
     /** What is synced and marked. */
+    @Override
+    public Mark mark() {
+        return runs.mark();
+    }
+
+    @Override
+    public void heard(MemberId member, Mark mark) {
+        witnesses.heard(member, mark);
+    }
+
     public Runs runs() {
         return runs;
     }

@@ -36,6 +36,12 @@ public interface RaftLog {
     /** Whether Raft messages may go to that node and come from it: it has returned its mark for this log, and that is covered. */
     boolean isVouchedForBy(int node);
 
+    /** How far it has come. It goes with each message, so whoever relies on a promise also knows the mark that covers it. */
+    Mark mark();
+
+    /** Takes note of the mark that came with another member's message. */
+    void heard(MemberId member, Mark mark);
+
     /** The highest index up to {@code index} at which a trim would free a file, if there is one. */
     OptionalLong trimPoint(long index);
 

@@ -76,6 +76,11 @@ public interface Disk {
     /** Whether there is such a file or folder. */
     boolean exists(String path);
 
+    /** Whether the path leads to a file that someone else may have written, which must be read through before it is believed. */
+    default boolean isUnvouched(String path) {
+        return false;
+    }
+
     /** The size of a file, or -1 if there is none. */
     long sizeBytes(String path);
 

@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import clickledger.storage.disk.ColdFolder;
 import clickledger.storage.disk.DirectFile;
 import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.Durable;
@@ -184,6 +185,11 @@ public final class LocalDisk implements Disk {
     @Override
     public boolean exists(String path) {
         return Files.exists(resolve(path));
+    }
+
+    @Override
+    public boolean isUnvouched(String path) {
+        return ColdFolder.isUnvouched(resolve(path));
     }
 
     @Override

@@ -16,6 +16,11 @@ public interface Machine {
     /** The configuration folder, which outlives the data disk and vouches for it. */
     Disk config();
 
+    /** Only whole segments of a log are trimmed, so a simulated machine's are small. */
+    default int logSegmentBytes() {
+        return 8 << 20;
+    }
+
     NodeLoop loop();
 
     /**

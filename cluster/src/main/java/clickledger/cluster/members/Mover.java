@@ -1,6 +1,6 @@
 package clickledger.cluster.members;
 
-import clickledger.cluster.host.PlaceReplicas;
+import clickledger.cluster.group.PlaceReplicas;
 import clickledger.cluster.members.Roster.Target;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;

@@ -1,19 +1,20 @@
 package clickledger.cluster.members;
 
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.machine.Machine;
+import clickledger.cluster.machine.SmallFile;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
-import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * A node's copy of the roster, kept beside its configuration. It spreads from node to node rather than from the control
  * shard, because a node that was away may know none of the nodes that hold that shard now.
  */
-public final class RosterCopy implements AutoCloseable {
+public final class RosterCopy {
     private static final Logger LOG = LoggerFactory.getLogger(RosterCopy.class);
     private static final String FILE = "roster";
     private static final int FORMAT = 1;
@@ -30,9 +31,9 @@ public final class RosterCopy implements AutoCloseable {
 
     private final NodeConfig config;
     private final Directory directory;
-    private final ScheduledExecutorService worker = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("roster").daemon().factory());
+    private final Machine machine;
     private volatile Roster roster;
+    private CompletableFuture<?> saved = CompletableFuture.completedFuture(null);
     private int turn;
 
     @Format("roster.offer")
@@ -44,18 +45,22 @@ public final class RosterCopy implements AutoCloseable {
     @Format("roster.newer")
     record Newer(@Nullable Roster roster) {}
 
-    public RosterCopy(NodeConfig config) throws IOException {
+    public RosterCopy(NodeConfig config, Machine machine) throws IOException {
         this.config = config;
-        roster = read(config);
+        this.machine = machine;
+        roster = read(config, machine.config());
         directory = new Directory(roster.members());
     }
 
     /** The last roster that the node has heard of. */
     public static Roster read(NodeConfig config) throws IOException {
+        return read(config, new LocalDisk(config.configDir()));
+    }
+
+    private static Roster read(NodeConfig config, Disk disk) throws IOException {
         Roster founding = Roster.founding(config.definition());
         try {
-            return Durable.read(config.configDir().resolve(FILE), FORMAT, Roster.class)
-                    .orElse(founding);
+            return SmallFile.read(disk, FILE, FORMAT, Roster.class).orElse(founding);
         } catch (DamagedFileException e) {
             LOG.warn("{}; asking the founding nodes for it", e.getMessage());
             return founding;
@@ -63,7 +68,7 @@ public final class RosterCopy implements AutoCloseable {
     }
 
     public static void write(Path configDir, Roster roster) throws IOException {
-        Durable.write(configDir.resolve(FILE), FORMAT, roster);
+        SmallFile.write(new LocalDisk(configDir), FILE, FORMAT, roster);
     }
 
     public Directory directory() {
@@ -90,22 +95,18 @@ public final class RosterCopy implements AutoCloseable {
                             }
                             return Done.DONE;
                         },
-                        worker));
-        worker.scheduleWithFixedDelay(() -> askNext(transport), 0, ASK_EVERY_MS, TimeUnit.MILLISECONDS);
-    }
-
-    @Override
-    public void close() {
-        worker.shutdownNow();
+                        machine.loop()));
+        machine.loop().execute(() -> askNext(transport));
     }
 
     private void tellOthers(Transport transport, Offer offer) {
         offer.roster().members().stream()
                 .filter(member -> member.id() != transport.self())
-                .forEach(member -> transport.call(member.id(), offer, ASK_EVERY_MS));
+                .forEach(member -> transport.send(member.id(), offer));
     }
 
     private void askNext(Transport transport) {
+        machine.loop().schedule(ASK_EVERY_MS, () -> askNext(transport));
         Roster own = roster;
         int node = own.members().get(Math.floorMod(turn++, own.seats().size())).id();
         transport
@@ -116,7 +117,7 @@ public final class RosterCopy implements AutoCloseable {
                                 adopt(newer.roster());
                             }
                         },
-                        worker);
+                        machine.loop());
     }
 
     private void adopt(Roster offered) {
@@ -129,10 +130,15 @@ public final class RosterCopy implements AutoCloseable {
         }
         roster = offered;
         directory.update(offered.members());
-        try {
-            write(config.configDir(), offered);
-        } catch (IOException e) {
-            LOG.warn("cannot save the list of nodes: {}", e.toString());
-        }
+        saved = saved.thenCompose(_ -> machine.loop().blocking(() -> {
+                    SmallFile.write(machine.config(), FILE, FORMAT, offered);
+                    return Done.DONE;
+                }))
+                .exceptionally(failure -> {
+                    LOG.warn(
+                            "cannot save the list of nodes: {}",
+                            Refusal.unwrap(failure).toString());
+                    return Done.DONE;
+                });
     }
 }

@@ -1,20 +1,26 @@
 package clickledger.cluster.net;
 
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Timeouts that are nearly always cancelled. A timer for each would wake the timer's thread for each, so one is set
  * only for a deadline that is earlier than all others. Safe for any thread.
  */
 final class Deadlines {
+    private static final Logger LOG = LoggerFactory.getLogger(Deadlines.class);
     private static final long NEVER = Long.MAX_VALUE;
 
     private record Deadline(long atMs, long number, Runnable action) {}
+
+    private final NodeLoop loop;
 
     // Guarded by this.
     private final TreeSet<Deadline> pending =
@@ -22,10 +28,40 @@ final class Deadlines {
     private long numbers;
     private long timerAtMs = NEVER;
 
+    Deadlines(NodeLoop loop) {
+        this.loop = loop;
+    }
+
+    /** What a caller is told of a failure. One that is no refusal is a fault here, and is logged. */
+    static Refusal refusal(Throwable failure) {
+        if (!(Refusal.unwrap(failure) instanceof Refusal)) {
+            LOG.warn("a request failed", Refusal.unwrap(failure));
+        }
+        return Refusal.of(failure);
+    }
+
+    /** Makes an answer that is worked out on this node fail as a remote one would: with a refusal, and in time. */
+    CompletableFuture<?> bounded(CompletableFuture<?> answer, int self, long timeoutMs) {
+        CompletableFuture<Object> bounded = new CompletableFuture<>();
+        var _ = answer.whenComplete((value, failure) -> {
+            if (failure == null) {
+                bounded.complete(value);
+            } else {
+                bounded.completeExceptionally(refusal(failure));
+            }
+        });
+        unlessDone(
+                bounded,
+                timeoutMs,
+                () -> bounded.completeExceptionally(
+                        new Refusal(Refusal.Code.UNKNOWN, "node " + self + " did not answer in time")));
+        return bounded;
+    }
+
     /** Runs the action, which must be short, unless the future completes within the time. */
     void unlessDone(CompletableFuture<?> future, long timeoutMs, Runnable action) {
         if (!future.isDone()) {
-            Deadline deadline = add(Elapsed.nowMs() + timeoutMs, action);
+            Deadline deadline = add(loop.elapsedMs() + timeoutMs, action);
             future.whenComplete((_, _) -> remove(deadline));
         }
     }
@@ -45,8 +81,7 @@ final class Deadlines {
         if (!pending.isEmpty() && pending.first().atMs() < timerAtMs) {
             long atMs = pending.first().atMs();
             timerAtMs = atMs;
-            CompletableFuture.delayedExecutor(atMs - Elapsed.nowMs(), TimeUnit.MILLISECONDS, Runnable::run)
-                    .execute(() -> takeDue(atMs).forEach(Runnable::run));
+            loop.schedule(atMs - loop.elapsedMs(), () -> takeDue(atMs).forEach(Runnable::run));
         }
     }
 
@@ -55,7 +90,7 @@ final class Deadlines {
             timerAtMs = NEVER;
         }
         List<Runnable> due = new ArrayList<>();
-        while (!pending.isEmpty() && pending.first().atMs() <= Elapsed.nowMs()) {
+        while (!pending.isEmpty() && pending.first().atMs() <= loop.elapsedMs()) {
             due.add(pending.removeFirst().action());
         }
         setTimer();

@@ -15,13 +15,13 @@ import java.util.List;
  * @param payloads the record's long byte arrays, for which the head has only their positions in this list. They are the
  *     record's own arrays at both ends, so bulk data is copied once into a socket's buffer and once out of it.
  */
-record Frame(byte[] head, List<byte[]> payloads) {
+public record Frame(byte[] head, List<byte[]> payloads) {
     static final int MAX_BYTES = 128 << 20;
 
     /** A message of any type as a component of another. */
     record Nested(@Tagged Object message) {}
 
-    static Frame of(long callId, Object message) {
+    public static Frame of(long callId, Object message) {
         List<byte[]> payloads = new ArrayList<>();
         byte[] encoded = message instanceof Hello hello ? hello.encode() : Wire.encode(message, payloads);
         ByteBuffer head =
@@ -39,7 +39,7 @@ record Frame(byte[] head, List<byte[]> payloads) {
     }
 
     /** A message that this release cannot read is refused as {@code UNAVAILABLE}, since another node may serve it. */
-    Object message() {
+    public Object message() {
         try {
             Hello hello = Hello.decode(head, Long.BYTES);
             return hello != null ? hello : Wire.decode(head, Long.BYTES, Object.class, payloads);

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -17,8 +18,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls from this node to one other on one lane, over a connection that is opened when needed. */
 final class Link {
+    /** The call number of a message that is not answered. */
+    static final long NO_ANSWER = 0;
+
     private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final long MAX_UNSENT_BYTES = 128 << 20;
     /** Decoding this much, and then making JSON of it, would hold up the clicks and votes that share the thread. */
@@ -36,16 +41,27 @@ final class Link {
     private final Hello hello;
     private final Supplier<InetSocketAddress> address;
     private final @Nullable SslContext tls;
+    private final ChannelGroup channels;
+    private final Executor decoders;
     private final AtomicLong callIds = new AtomicLong();
     private final AtomicLong unsentBytes = new AtomicLong();
 
     // Confined to the loop.
     private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final List<Frame> unposted = new ArrayList<>();
     private @Nullable Channel channel;
     private boolean connected;
 
-    Link(EventLoop loop, Hello hello, Supplier<InetSocketAddress> address, @Nullable SslContext tls) {
+    Link(
+            EventLoop loop,
+            Hello hello,
+            Supplier<InetSocketAddress> address,
+            @Nullable SslContext tls,
+            ChannelGroup channels,
+            Executor decoders) {
         this.loop = loop;
+        this.channels = channels;
+        this.decoders = decoders;
         this.hello = hello;
         this.address = address;
         this.tls = tls;
@@ -64,6 +80,19 @@ final class Link {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this node is stopping");
         }
         return answer;
+    }
+
+    /** Nothing waits for an answer, so nothing is kept for one. */
+    void send(Object request) {
+        if (unsentBytes.get() <= MAX_UNSENT_BYTES) {
+            Frame frame = Frame.of(NO_ANSWER, request);
+            unsentBytes.addAndGet(frame.sizeBytes());
+            if (loop.inEventLoop()) {
+                post(frame);
+            } else if (!loop.isShuttingDown()) {
+                loop.execute(() -> post(frame));
+            }
+        }
     }
 
     /**
@@ -92,6 +121,17 @@ final class Link {
         }
     }
 
+    private void post(Frame frame) {
+        if (connected) {
+            write(Objects.requireNonNull(channel), frame);
+            return;
+        }
+        unposted.add(frame);
+        if (channel == null) {
+            connect();
+        }
+    }
+
     private void connect() {
         var connecting = new Bootstrap()
                 .group(loop)
@@ -100,6 +140,7 @@ final class Link {
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel opened) {
+                        channels.add(opened);
                         if (tls != null) {
                             opened.pipeline().addLast(tls.newHandler(opened.alloc()));
                         }
@@ -123,20 +164,28 @@ final class Link {
         opened.closeFuture().addListener(_ -> closed("closed the connection"));
         opened.writeAndFlush(Frame.of(0, hello));
         List.copyOf(calls.values()).forEach(call -> send(opened, call));
+        unposted.forEach(frame -> write(opened, frame));
+        unposted.clear();
     }
 
     private void send(Channel to, Call call) {
         Frame frame = call.unsent;
         if (frame != null) {
             call.unsent = null;
-            long sizeBytes = frame.sizeBytes();
-            to.writeAndFlush(frame).addListener(_ -> unsentBytes.addAndGet(-sizeBytes));
+            write(to, frame);
         }
+    }
+
+    private void write(Channel to, Frame frame) {
+        long sizeBytes = frame.sizeBytes();
+        to.writeAndFlush(frame).addListener(_ -> unsentBytes.addAndGet(-sizeBytes));
     }
 
     private void closed(String why) {
         channel = null;
         connected = false;
+        unposted.forEach(frame -> unsentBytes.addAndGet(-frame.sizeBytes()));
+        unposted.clear();
         new ArrayList<>(calls.keySet()).forEach(callId -> fail(callId, why));
     }
 
@@ -188,7 +237,7 @@ final class Link {
             if (frame.head().length < LONG_ANSWER_BYTES) {
                 complete(call.answer, frame);
             } else {
-                ForkJoinPool.commonPool().execute(() -> complete(call.answer, frame));
+                decoders.execute(() -> complete(call.answer, frame));
             }
         }
 

@@ -1,6 +1,7 @@
 package clickledger.cluster.net;
 
 import clickledger.cluster.config.SettingText;
+import clickledger.cluster.machine.LocalMachine;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import io.netty.bootstrap.ServerBootstrap;
@@ -8,27 +9,25 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All traffic between nodes, Raft's and file copies included, on one TCP port. It has its own threads, so that a flood
- * of client requests cannot delay a heartbeat.
+ * All traffic between nodes, Raft's and file copies included, on one TCP port.
  */
 public final class PeerTransport implements Transport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
@@ -38,7 +37,9 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private final Directory directory;
     private final @Nullable Tls tls;
     private final EventLoopGroup threads;
-    private final Deadlines deadlines = new Deadlines();
+    private final Executor decoders;
+    private final ChannelGroup channels;
+    private final Deadlines deadlines;
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
     private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new ConcurrentHashMap<>();
 
@@ -47,15 +48,15 @@ public final class PeerTransport implements Transport, AutoCloseable {
 
     private record Route(int node, Request.Lane lane) {}
 
-    public PeerTransport(int self, String clusterId, Directory directory, @Nullable Tls tls) {
+    public PeerTransport(int self, String clusterId, Directory directory, @Nullable Tls tls, LocalMachine machine) {
         this.self = self;
         this.clusterId = clusterId;
         this.directory = directory;
         this.tls = tls;
-        // Few, so that messages which arrive together are read in one wake-up.
-        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
-        threads = new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory("peer", true), NioIoHandler.newFactory());
+        threads = machine.peerThreads();
+        decoders = machine.background();
+        channels = new DefaultChannelGroup(threads.next(), true);
+        deadlines = new Deadlines(machine.loop());
     }
 
     /** Starts to accept connections. A request whose handler is not there yet is refused. */
@@ -66,6 +67,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel accepted) {
+                        channels.add(accepted);
                         if (tls != null) {
                             accepted.pipeline().addLast(tls.server().newHandler(accepted.alloc()));
                         }
@@ -79,6 +81,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
             throw new IOException(
                     "cannot listen on " + address + ": " + bound.cause().getMessage());
         }
+        channels.add(bound.channel());
     }
 
     @Override
@@ -91,7 +94,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
         try {
             CompletableFuture<?> answer = node == self
-                    ? bounded(dispatch(self, request), timeoutMs)
+                    ? deadlines.bounded(dispatch(self, request), self, timeoutMs)
                     : links.computeIfAbsent(new Route(node, request.lane()), this::newLink)
                             .call(request, timeoutMs);
             return (CompletableFuture<R>) answer;
@@ -105,8 +108,18 @@ public final class PeerTransport implements Transport, AutoCloseable {
         handlers.put(type, (from, request) -> handler.handle(from, type.cast(request)));
     }
 
-    /** Drops the connections to a node that has gone silent, failing their calls. */
-    void reset(int node) {
+    @Override
+    public void send(int node, Request<?> request) {
+        if (node == self) {
+            forget(dispatch(self, request));
+        } else if (directory.find(node).isPresent()) {
+            links.computeIfAbsent(new Route(node, request.lane()), this::newLink)
+                    .send(request);
+        }
+    }
+
+    @Override
+    public void reset(int node) {
         links.forEach((route, link) -> {
             if (route.node() == node) {
                 link.reset();
@@ -114,32 +127,9 @@ public final class PeerTransport implements Transport, AutoCloseable {
         });
     }
 
-    /** Makes an answer that is worked out on this node fail as a remote one would: with a refusal, and in time. */
-    CompletableFuture<?> bounded(CompletableFuture<?> answer, long timeoutMs) {
-        CompletableFuture<Object> bounded = new CompletableFuture<>();
-        answer.whenComplete((value, failure) -> {
-            if (failure == null) {
-                bounded.complete(value);
-            } else {
-                bounded.completeExceptionally(refusal(failure));
-            }
-        });
-        deadlines.unlessDone(
-                bounded,
-                timeoutMs,
-                () -> bounded.completeExceptionally(
-                        new Refusal(Refusal.Code.UNKNOWN, "node " + self + " did not answer in time")));
-        return bounded;
-    }
-
-    /** For short tasks that never block. */
-    ScheduledExecutorService timers() {
-        return threads;
-    }
-
     @Override
     public void close() {
-        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        channels.close().awaitUninterruptibly();
     }
 
     static void drop(ChannelHandlerContext context, Throwable cause) {
@@ -157,7 +147,9 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 threads.next(),
                 new Hello(Hello.PROTOCOL, clusterId, self, route.node()),
                 () -> SettingText.address(directory.lastKnown(route.node()).peerAddress()),
-                tls == null ? null : tls.client());
+                tls == null ? null : tls.client(),
+                channels,
+                decoders);
     }
 
     private CompletableFuture<?> dispatch(int fromNode, Object request) {
@@ -172,11 +164,9 @@ public final class PeerTransport implements Transport, AutoCloseable {
         }
     }
 
-    private static Refusal refusal(Throwable failure) {
-        if (!(Refusal.unwrap(failure) instanceof Refusal)) {
-            LOG.warn("a request failed", Refusal.unwrap(failure));
-        }
-        return Refusal.of(failure);
+    /** Nobody is told of a failure, but one that is a fault here is logged. */
+    private static void forget(CompletableFuture<?> answer) {
+        var _ = answer.handle((_, failure) -> Optional.ofNullable(failure).map(Deadlines::refusal));
     }
 
     private final class Requests extends SimpleChannelInboundHandler<Frame> {
@@ -196,10 +186,14 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 return;
             }
             long callId = frame.callId();
-            CompletableFuture.completedFuture(frame)
-                    .thenCompose(request -> dispatch(fromNode, request.message()))
-                    .thenApply(answer -> Frame.of(callId, answer))
-                    .exceptionally(failure -> refused(callId, refusal(failure)))
+            CompletableFuture<?> handled = CompletableFuture.completedFuture(frame)
+                    .thenCompose(request -> dispatch(fromNode, request.message()));
+            if (callId == Link.NO_ANSWER) {
+                forget(handled);
+                return;
+            }
+            handled.thenApply(answer -> Frame.of(callId, answer))
+                    .exceptionally(failure -> refused(callId, Deadlines.refusal(failure)))
                     .thenAccept(context::writeAndFlush);
         }
 

@@ -1,6 +1,8 @@
 package clickledger.cluster.net;
 
 import clickledger.cluster.config.Member;
+import clickledger.cluster.machine.Machine;
+import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.time.ClockReading;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.cluster.time.NodeClock;
@@ -18,8 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +35,12 @@ public final class Peers {
     private static final long ROUND_MS = 500;
     private static final long TIMEOUT_MS = 2000;
 
-    private final PeerTransport transport;
+    private final Transport transport;
+    private final NodeLoop loop;
     private final Directory directory;
     private final NodeClock clock;
     private final Rounds rounds;
-    private final long bootId = ThreadLocalRandom.current().nextLong();
+    private final long bootId;
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> answering = new ConcurrentHashMap<>();
     private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
@@ -47,6 +48,7 @@ public final class Peers {
     private final AtomicBoolean announcing = new AtomicBoolean();
     private volatile Supplier<@Nullable List<ReplicaReport>> ownReports = () -> null;
     private volatile Map<ShardId, Integer> leaders = Map.of();
+    private volatile boolean closed;
     private long sequence;
 
     /** How a node is doing. */
@@ -69,10 +71,12 @@ public final class Peers {
         }
     }
 
-    public Peers(PeerTransport transport, Directory directory, NodeClock clock) {
+    public Peers(Transport transport, Directory directory, NodeClock clock, Machine machine) {
         this.transport = transport;
         this.directory = directory;
         this.clock = clock;
+        loop = machine.loop();
+        bootId = machine.random().nextLong();
         rounds = new Rounds(transport.self());
         transport.serve(Heartbeat.class, (from, heartbeat) -> {
             if (!isUp(from)) {
@@ -85,7 +89,7 @@ public final class Peers {
         transport.serve(
                 ClockStatus.Confirm.class,
                 (_, confirm) -> CompletableFuture.completedFuture(clock.confirm(confirm.wallMs())));
-        transport.timers().execute(this::beatForever);
+        loop.execute(this::beatForever);
     }
 
     /** Names the source of this node's replica reports. Until then the node is catching up. */
@@ -96,12 +100,17 @@ public final class Peers {
 
     /** Sends this node's reports to all the others now, because a replica's role has changed. */
     public void announce() {
-        if (announcing.compareAndSet(false, true) && !transport.timers().isShutdown()) {
-            transport.timers().execute(() -> {
+        if (announcing.compareAndSet(false, true)) {
+            loop.execute(() -> {
                 announcing.set(false);
                 beat(peerIds(), ownHeartbeat());
             });
         }
+    }
+
+    /** Says that this node is stopping, so that it takes no other for down. */
+    public void close() {
+        closed = true;
     }
 
     public int self() {
@@ -149,7 +158,7 @@ public final class Peers {
     }
 
     private void beatForever() {
-        transport.timers().schedule(this::beatForever, ROUND_MS, TimeUnit.MILLISECONDS);
+        loop.schedule(ROUND_MS, this::beatForever);
         clock.tick();
         Heartbeat own = ownHeartbeat();
         Set<Integer> fellows = new HashSet<>();
@@ -170,13 +179,13 @@ public final class Peers {
     }
 
     private void ping(int node, Heartbeat own) {
-        long sentMs = Elapsed.nowMs();
+        long sentMs = loop.elapsedMs();
         transport.call(node, own, TIMEOUT_MS).whenComplete((answer, failure) -> {
             boolean wasUp = Boolean.TRUE.equals(answering.put(node, failure == null));
             if (failure == null) {
                 clock.heard(node, answer.clock(), sentMs);
                 note(node, answer);
-            } else if (Elapsed.nowMs() - sentMs >= TIMEOUT_MS) {
+            } else if (loop.elapsedMs() - sentMs >= TIMEOUT_MS) {
                 transport.reset(node);
             }
             if (wasUp != (failure == null)) {
@@ -189,7 +198,7 @@ public final class Peers {
     private void logChange(int node, @Nullable Throwable failure) {
         if (failure == null && lost.remove(node)) {
             LOG.info("node {} answers again", node);
-        } else if (failure != null && !transport.timers().isShutdown() && lost.add(node)) {
+        } else if (failure != null && !closed && lost.add(node)) {
             LOG.warn("node {} is down: {}", node, Refusal.of(failure).getMessage());
         }
     }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The replicas that run on this node, as the rest of the node sees them. Safe for any thread; nothing blocks. */
-public interface ReplicaHost extends AutoCloseable {
+public interface ReplicaHost {
     /** Hands a request to the shard's replica on its loop. Fails with {@code UNAVAILABLE} if none serves here. */
     CompletableFuture<?> handle(ShardId shard, Request<?> request);
 
@@ -22,6 +22,6 @@ public interface ReplicaHost extends AutoCloseable {
     /** Passes on the leadership of every shard that this node leads, before a planned stop. */
     CompletableFuture<?> handOverLeadership();
 
-    @Override
-    void close();
+    /** Completes once nothing touches the disks any more. It saves nothing that a crash would not. */
+    CompletableFuture<?> stop();
 }

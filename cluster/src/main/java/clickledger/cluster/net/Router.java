@@ -1,16 +1,17 @@
 package clickledger.cluster.net;
 
+import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a request to a shard's leader, wherever that is, and follows the leader when it changes. */
@@ -18,9 +19,12 @@ public final class Router implements Shards {
     private static final long FIRST_PAUSE_MS = 10;
     private static final long MAX_PAUSE_MS = 200;
 
-    private final PeerTransport transport;
+    private final Transport transport;
+    private final NodeLoop loop;
+    private final Deadlines deadlines;
     private final Peers peers;
-    private final Set<LeaderCall<?>> unanswered = ConcurrentHashMap.newKeySet();
+    private final Map<Long, LeaderCall<?>> unanswered = new ConcurrentHashMap<>();
+    private final AtomicLong callIds = new AtomicLong();
     private volatile @Nullable ReplicaHost host;
 
     /** A request for another node's replica. */
@@ -36,13 +40,15 @@ public final class Router implements Shards {
         }
     }
 
-    public Router(PeerTransport transport, Peers peers) {
+    public Router(Transport transport, Peers peers, NodeLoop loop) {
+        this.loop = loop;
+        deadlines = new Deadlines(loop);
         this.transport = transport;
         this.peers = peers;
         transport.serve(
                 ToReplica.class,
                 (_, message) -> handleHere(message.shard(), message.request()).thenApply(answer -> answer));
-        peers.onLeadersChanged(() -> unanswered.forEach(LeaderCall::followLeader));
+        peers.onLeadersChanged(() -> unanswered.values().forEach(LeaderCall::followLeader));
     }
 
     /** Starts to hand requests to this node's replicas, and to tell the other nodes about them. */
@@ -53,17 +59,18 @@ public final class Router implements Shards {
 
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-        LeaderCall<R> call = new LeaderCall<>(shard, request, Elapsed.nowMs() + timeoutMs);
-        unanswered.add(call);
+        LeaderCall<R> call = new LeaderCall<>(shard, request, loop.elapsedMs() + timeoutMs);
+        long id = callIds.incrementAndGet();
+        unanswered.put(id, call);
         call.attempt(0);
-        return call.answer.whenComplete((_, _) -> unanswered.remove(call));
+        return call.answer.whenComplete((_, _) -> unanswered.remove(id));
     }
 
     @Override
     @SuppressWarnings("unchecked") // A replica answers each request with its answer type.
     public <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs) {
         if (node == transport.self()) {
-            return (CompletableFuture<R>) transport.bounded(handleHere(shard, request), timeoutMs);
+            return (CompletableFuture<R>) deadlines.bounded(handleHere(shard, request), node, timeoutMs);
         }
         ToReplica message = new ToReplica(shard, new Frame.Nested(request));
         return (CompletableFuture<R>) transport.call(node, message, timeoutMs);
@@ -138,7 +145,7 @@ public final class Router implements Shards {
                 failed(triesSeen + 1, new Refusal(Refusal.Code.UNAVAILABLE, shard + " has no leader in reach"));
                 return;
             }
-            callReplica(leader.getAsInt(), shard, request, Math.max(1, deadlineMs - Elapsed.nowMs()))
+            callReplica(leader.getAsInt(), shard, request, Math.max(1, deadlineMs - loop.elapsedMs()))
                     .whenComplete((value, failure) -> {
                         if (failure == null) {
                             answer.complete(value);
@@ -161,10 +168,8 @@ public final class Router implements Shards {
             long pauseMs = Math.min(MAX_PAUSE_MS, FIRST_PAUSE_MS * attempt);
             Refusal.Code code = refusal.code() == Refusal.Code.NOT_LEADER ? Refusal.Code.UNAVAILABLE : refusal.code();
             boolean passing = code == Refusal.Code.UNAVAILABLE || code == Refusal.Code.UNKNOWN;
-            if (passing
-                    && Elapsed.nowMs() + pauseMs < deadlineMs
-                    && !transport.timers().isShutdown()) {
-                transport.timers().schedule(() -> attempt(attempt), pauseMs, TimeUnit.MILLISECONDS);
+            if (passing && loop.elapsedMs() + pauseMs < deadlineMs) {
+                loop.schedule(pauseMs, () -> attempt(attempt));
                 return;
             }
             boolean claimsNotStored = code == Refusal.Code.UNAVAILABLE || code == Refusal.Code.OVERLOADED;

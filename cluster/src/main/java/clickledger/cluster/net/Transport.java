@@ -18,5 +18,11 @@ public interface Transport {
      */
     <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs);
 
+    /** Sends a request once, and wants no answer. It is dropped if it can't leave soon. */
+    void send(int node, Request<?> request);
+
+    /** Drops the connections to a node that has gone silent, failing their calls. */
+    void reset(int node);
+
     <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler);
 }

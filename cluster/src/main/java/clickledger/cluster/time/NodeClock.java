@@ -244,7 +244,8 @@ public final class NodeClock {
         slewedAtMs += mostMs * SLEW_EVERY_MS;
         window = window.after(mostMs * SLEW_EVERY_MS);
         steadyWallOffsetMs += Math.clamp(majorityWallOffsetMs - steadyWallOffsetMs, -mostMs, mostMs);
-        if (state == State.RUNNING) {
+        // A node that hears no majority would follow its own wall clock, and later lead the others astray.
+        if (state == State.RUNNING && wallsAgree) {
             offsetMs = Math.clamp(majorityWallOffsetMs, offsetMs - mostMs, offsetMs + mostMs);
         }
     }

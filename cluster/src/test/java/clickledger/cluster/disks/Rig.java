@@ -261,6 +261,14 @@ public final class Rig {
         }
 
         @Override
+        public void send(int node, Request<?> request) {
+            var _ = call(node, request, 1000);
+        }
+
+        @Override
+        public void reset(int node) {}
+
+        @Override
         public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
             handlers.put(type, (from, request) -> handler.handle(from, type.cast(request)));
         }

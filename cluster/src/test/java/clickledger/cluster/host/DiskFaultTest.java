@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
-import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -192,8 +191,8 @@ class DiskFaultTest {
     private void inflict(Loss loss, Node node) throws IOException {
         Path log = node.logFiles("log_inprogress").getFirst();
         switch (loss) {
-            case EMPTY_DISK -> FileUtils.deleteFully(node.data());
-            case EMPTY_DISK_AND_MARKS -> FileUtils.deleteFully(node.home);
+            case EMPTY_DISK -> TestCluster.deleteFolder(node.data());
+            case EMPTY_DISK_AND_MARKS -> TestCluster.deleteFolder(node.home);
             case OLD_DISK -> copyFolder(root.resolve("old"), node.data());
             case SHORTENED_LOG -> Files.write(log, Arrays.copyOf(Files.readAllBytes(log), (int) Files.size(log) - 3));
             case FLIPPED_LAST_ENTRY -> flipBit(log, Files.size(log) - 10);

@@ -7,6 +7,7 @@ import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A toy replica: a list of numbers. Every ten become a file and a checkpoint, and every second file is named by a part. */
-final class NumberList implements Replica {
+public final class NumberList implements Replica {
     static final int NUMBERS_PER_FILE = 10;
 
     private final ReplicaContext context;
@@ -26,18 +27,18 @@ final class NumberList implements Replica {
 
     /** Padding makes the log roll and be trimmed. */
     @Format("test.number-list.add")
-    record Add(long number, int paddingBytes) implements Request<Done> {}
+    public record Add(long number, int paddingBytes) implements Request<Done> {}
 
     @Format("test.number-list.read")
-    record Read(boolean linearizable) implements Request<Numbers> {}
+    public record Read(boolean linearizable) implements Request<Numbers> {}
 
     @Format("test.number-list.numbers")
-    record Numbers(List<Long> all, boolean diskLow) {}
+    public record Numbers(List<Long> all, boolean diskLow) {}
 
     @Format("test.number-list.crash")
-    record Crash() implements Request<Done> {}
+    public record Crash() implements Request<Done> {}
 
-    NumberList(ReplicaContext context, Checkpoint checkpoint) {
+    public NumberList(ReplicaContext context, Checkpoint checkpoint) {
         this.context = context;
         if (checkpoint != null) {
             files.addAll(checkpoint.files());
@@ -72,7 +73,8 @@ final class NumberList implements Replica {
                         .putLong(add.number())
                         .array());
             case Read read -> read.linearizable() ? context.readBarrier().thenCompose(_ -> read()) : read();
-            default -> throw new IllegalStateException("asked to crash");
+            case Crash _ -> throw new IllegalStateException("asked to crash");
+            default -> throw new Refusal(Refusal.Code.INVALID, "a list has no such thing");
         };
     }
 

@@ -21,7 +21,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -83,7 +82,7 @@ class RandomFaultTest {
             }
             case 4 -> {
                 victim.stop();
-                FileUtils.deleteFully(random.nextBoolean() ? victim.data() : victim.home);
+                TestCluster.deleteFolder(random.nextBoolean() ? victim.data() : victim.home);
             }
             case 5 -> rollBack(cluster, victim);
             case 6 -> {

@@ -6,8 +6,9 @@ import static clickledger.cluster.host.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.cluster.group.PlaceReplicas;
+import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.host.TestCluster.Node;
-import clickledger.cluster.raft.RaftMember;
 import clickledger.core.replica.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -132,7 +132,7 @@ class ReplicationTest {
             List<Node> destroyed = List.of(leader, cluster.others(leader).getFirst());
             for (Node node : destroyed) {
                 node.stop();
-                FileUtils.deleteFully(node.home);
+                TestCluster.deleteFolder(node.home);
             }
             cluster.assertNothingLost();
             destroyed.forEach(Node::start);

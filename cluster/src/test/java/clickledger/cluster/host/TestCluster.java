@@ -7,8 +7,11 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
+import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.machine.Elapsed;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.net.Directory;
-import clickledger.cluster.net.Elapsed;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -30,6 +33,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +45,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
@@ -167,7 +170,7 @@ final class TestCluster implements AutoCloseable {
 
     static void copyFolder(Path from, Path to) throws IOException {
         if (Files.exists(to)) {
-            FileUtils.deleteFully(to);
+            deleteFolder(to);
         }
         Files.walkFileTree(from, new SimpleFileVisitor<>() {
             @Override
@@ -197,6 +200,10 @@ final class TestCluster implements AutoCloseable {
         });
     }
 
+    static void deleteFolder(Path folder) throws IOException {
+        new LocalDisk(folder.getParent()).delete(folder.getFileName().toString());
+    }
+
     static void flipBit(Path file, long offset) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         bytes[(int) offset] ^= 4;
@@ -208,9 +215,11 @@ final class TestCluster implements AutoCloseable {
         final Path home;
         final Map<String, String> settings = new HashMap<>(Map.of("data.dir", "../data", "disk.reserve", "1m"));
         private final int port;
+        private Object lastIdentity;
         volatile RaftHost host;
         volatile Router router;
         volatile long clockOffsetMs;
+        private LocalMachine machine;
         private PeerTransport transport;
 
         Node(int id, Path home, int port) {
@@ -227,7 +236,11 @@ final class TestCluster implements AutoCloseable {
                         definition,
                         new Settings(settings, Setting.OF_NODE));
                 Directory directory = new Directory(members);
-                transport = new PeerTransport(id, definition.spec().clusterId(), directory, null);
+                machine = new LocalMachine(
+                        config.dataDir(),
+                        config.configDir(),
+                        () -> Instant.now().plusMillis(clockOffsetMs));
+                transport = new PeerTransport(id, definition.spec().clusterId(), directory, null, machine);
                 transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
                 Peers peers = new Peers(
                         transport,
@@ -236,14 +249,16 @@ final class TestCluster implements AutoCloseable {
                                 new NodeClock.Surroundings(
                                         transport.self(),
                                         false,
-                                        () -> System.currentTimeMillis() + clockOffsetMs,
+                                        machine.wallClock()::millis,
                                         Elapsed::nowMs,
                                         () -> directory.members().size(),
                                         () -> directory.members().size() / 2 + 1,
                                         _ -> {}),
-                                null));
-                router = new Router(transport, peers);
-                host = RaftHost.start(config, new LossyTransport(transport), peers, router, _ -> NumberList::new);
+                                null),
+                        machine);
+                router = new Router(transport, peers, machine.loop());
+                host = RaftHost.start(
+                        config, machine, new LossyTransport(transport), peers, router, _ -> NumberList::new);
                 router.attach(host);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -253,12 +268,20 @@ final class TestCluster implements AutoCloseable {
         /** Saves nothing that a crash would not have saved. */
         synchronized void stop() {
             RaftHost stopping = host;
+            if (stopping != null) {
+                lastIdentity = stopping.member(SHARD).map(RaftMember::self).orElse(null);
+            }
             host = null;
             if (transport != null) {
                 transport.close();
             }
             if (stopping != null) {
-                stopping.close();
+                stopping.stop().join();
+            }
+            if (machine != null) {
+                machine.close();
+                machine = null;
+                transport = null;
             }
         }
 
@@ -302,8 +325,13 @@ final class TestCluster implements AutoCloseable {
             }
         }
 
-        Object identity() throws IOException {
-            return new ShardFolder(data(), SHARD).readIdentity().orElseThrow();
+        /** The one that it has, or had when it stopped. */
+        Object identity() {
+            return isRunning()
+                    ? await().until(() -> host.member(SHARD), Optional::isPresent)
+                            .orElseThrow()
+                            .self()
+                    : lastIdentity;
         }
     }
 
@@ -328,6 +356,18 @@ final class TestCluster implements AutoCloseable {
                     .thenCompose(answer -> cutLinks.contains(List.of(node, self()))
                             ? lost(timeoutMs)
                             : CompletableFuture.completedFuture(answer));
+        }
+
+        @Override
+        public void send(int node, Request<?> request) {
+            if (!cutLinks.contains(List.of(self(), node))) {
+                real.send(node, request);
+            }
+        }
+
+        @Override
+        public void reset(int node) {
+            real.reset(node);
         }
 
         @Override

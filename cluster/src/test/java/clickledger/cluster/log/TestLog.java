@@ -92,6 +92,9 @@ final class TestLog implements PhysicalLog.Witnesses {
     }
 
     @Override
+    public void heard(MemberId member, Mark mark) {}
+
+    @Override
     public void disown() {}
 
     @Override

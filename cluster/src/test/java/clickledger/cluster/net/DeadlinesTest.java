@@ -2,15 +2,26 @@ package clickledger.cluster.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.machine.Elapsed;
+import clickledger.cluster.machine.LocalMachine;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class DeadlinesTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    private final Deadlines deadlines = new Deadlines();
+    private final LocalMachine machine = new LocalMachine(Path.of("unused"), Path.of("unused"), InstantSource.system());
+    private final Deadlines deadlines = new Deadlines(machine.loop());
+
+    @AfterEach
+    void stop() {
+        machine.close();
+    }
 
     private CompletableFuture<Long> expiryOf(long timeoutMs) {
         CompletableFuture<Long> expiry = new CompletableFuture<>();

@@ -3,6 +3,8 @@ package clickledger.cluster.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.Member;
+import clickledger.cluster.machine.Elapsed;
+import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.time.NodeClock;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
@@ -14,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -59,7 +62,7 @@ class RouterTest {
 
     @AfterEach
     void stop() {
-        nodes.forEach(node -> node.transport.close());
+        nodes.forEach(node -> node.machine.close());
     }
 
     @Test
@@ -91,7 +94,8 @@ class RouterTest {
         nodes.get(1).transport.serve(Ask.class, (_, _) -> CompletableFuture.completedFuture(new Answer(2)));
         assertThat(nodes.getFirst().router.callNode(2, new Ask(), PATIENT_MS).join())
                 .isEqualTo(new Answer(2));
-        try (PeerTransport stranger = new PeerTransport(1, "other", new Directory(members), null)) {
+        try (PeerTransport stranger =
+                new PeerTransport(1, "other", new Directory(members), null, nodes.getFirst().machine)) {
             assertThat(refusal(stranger.call(2, new Ask(), PATIENT_MS))).isEqualTo(Refusal.Code.UNKNOWN);
         }
     }
@@ -115,6 +119,7 @@ class RouterTest {
     }
 
     private final class TestNode implements ReplicaHost {
+        final LocalMachine machine = new LocalMachine(Path.of("unused"), Path.of("unused"), InstantSource.system());
         final PeerTransport transport;
         final Peers peers;
         final Router router;
@@ -123,7 +128,7 @@ class RouterTest {
 
         TestNode(int id) {
             Directory directory = new Directory(members);
-            transport = new PeerTransport(id, "test", directory, null);
+            transport = new PeerTransport(id, "test", directory, null, machine);
             peers = new Peers(
                     transport,
                     directory,
@@ -136,8 +141,9 @@ class RouterTest {
                                     () -> directory.members().size(),
                                     () -> directory.members().size() / 2 + 1,
                                     _ -> {}),
-                            null));
-            router = new Router(transport, peers);
+                            null),
+                    machine);
+            router = new Router(transport, peers, machine.loop());
         }
 
         void lead(long newTerm, Supplier<CompletableFuture<?>> newAnswers) {
@@ -170,6 +176,8 @@ class RouterTest {
         }
 
         @Override
-        public void close() {}
+        public CompletableFuture<?> stop() {
+            return CompletableFuture.completedFuture(null);
+        }
     }
 }

@@ -32,7 +32,7 @@ public interface FileStore {
 
     Sink create(String name);
 
-    /** For a large file that is unlikely to be read soon: it costs less CPU, and no memory. For one thread only. */
+    /** For a large file that is unlikely to be read soon: it costs less CPU, and no memory. For one thread at a time. */
     default Sink createUncached(String name) {
         return create(name);
     }

@@ -21,6 +21,17 @@ public record ShardId(Kind kind, int index) {
         return new ShardId(Kind.LEDGER, index);
     }
 
+    /** An enum's own hash differs from one run to the next, and so would the order in hash tables. */
+    @Override
+    public int hashCode() {
+        return 31 * kind.name().hashCode() + index;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof ShardId shard && kind == shard.kind && index == shard.index;
+    }
+
     @Override
     public String toString() {
         return kind.name().toLowerCase(Locale.ROOT) + "-" + index;

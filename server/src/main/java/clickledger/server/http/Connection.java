@@ -1,6 +1,6 @@
 package clickledger.server.http;
 
-import clickledger.cluster.net.Elapsed;
+import clickledger.cluster.machine.Elapsed;
 import clickledger.server.http.Exchange.Stage;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

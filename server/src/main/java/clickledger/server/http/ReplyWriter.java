@@ -1,6 +1,6 @@
 package clickledger.server.http;
 
-import clickledger.cluster.net.Elapsed;
+import clickledger.cluster.machine.Elapsed;
 import clickledger.core.replica.Refusal;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -7,15 +7,14 @@ import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.RaftHost;
+import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.net.Certificates;
 import clickledger.cluster.net.Directory;
-import clickledger.cluster.net.Elapsed;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Router;
-import clickledger.cluster.time.ClockFile;
-import clickledger.cluster.time.NodeClock;
+import clickledger.cluster.node.Replication;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.server.admin.auth.TokenCache;
@@ -30,6 +29,7 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +41,8 @@ public final class Node implements AutoCloseable {
             Objects.requireNonNullElse(Node.class.getPackage().getImplementationVersion(), "unreleased");
 
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private static final long STOP_MS = 10_000;
 
     private final Deque<AutoCloseable> started = new ArrayDeque<>();
 
@@ -81,23 +83,25 @@ public final class Node implements AutoCloseable {
                 == null) {
             throw new ConfigException("another process runs the node of " + config.configDir());
         }
-        RosterCopy roster = own(new RosterCopy(config));
+        LocalMachine machine = own(new LocalMachine(config.dataDir(), config.configDir(), environment.wallClock()));
+        RosterCopy roster = new RosterCopy(config, machine);
         Directory directory = roster.directory();
-        NodeClock clock = openClock(config, roster, environment.wallClock());
+
         PeerTransport transport = own(new PeerTransport(
-                config.nodeId(), config.spec().clusterId(), directory, Certificates.forPeers(config)));
-        Peers peers = new Peers(transport, directory, clock);
-        Router router = new Router(transport, peers);
-        roster.spread(transport);
+                config.nodeId(), config.spec().clusterId(), directory, Certificates.forPeers(config), machine));
+
         transport.listen(config.listenAddress(Setting.PEER_LISTEN));
 
-        RaftHost host = own(RaftHost.start(
+        Replication replication = Replication.start(
                 config,
+                machine,
+                roster,
                 transport,
-                peers,
-                router,
-                shard -> environment.replicas().apply(config, shard)));
-        router.attach(host);
+                shard -> environment.replicas().apply(config, shard));
+        started.push(() -> replication.stop().get(STOP_MS, TimeUnit.MILLISECONDS));
+        Peers peers = replication.peers();
+        Router router = replication.router();
+        RaftHost host = replication.host();
         own(Retention.start(config, router, host));
         own(RecountService.start(config, transport, new HostedArchives(host)));
 
@@ -118,20 +122,6 @@ public final class Node implements AutoCloseable {
                 config.nodeId(),
                 config.spec().clusterId(),
                 RELEASE);
-    }
-
-    private NodeClock openClock(NodeConfig config, RosterCopy roster, InstantSource wallClock) throws IOException {
-        ClockFile file = own(new ClockFile(config.configDir()));
-        return new NodeClock(
-                new NodeClock.Surroundings(
-                        config.nodeId(),
-                        config.definition().local(),
-                        wallClock::millis,
-                        Elapsed::nowMs,
-                        () -> roster.current().seats().size(),
-                        () -> roster.current().quorum(),
-                        file::save),
-                file.read());
     }
 
     private <T extends AutoCloseable> T own(T part) {

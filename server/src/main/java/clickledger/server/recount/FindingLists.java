@@ -1,5 +1,6 @@
 package clickledger.server.recount;
 
+import clickledger.cluster.machine.LowPriorityThreads;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
@@ -154,6 +155,6 @@ public final class FindingLists {
 
     private static ExecutorService oneThread(String name, int maxWaiting) {
         return new ThreadPoolExecutor(
-                1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(maxWaiting), new LowPriorityThreads(name));
+                1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(maxWaiting), new LowPriorityThreads(name, 10));
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.machine.LowPriorityThreads;
 import clickledger.cluster.net.Transport;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.model.BillingCalendar;
@@ -55,7 +56,7 @@ public final class RecountService implements AutoCloseable {
     private final Path scratch;
     private final FindingLists findings;
     private final ExecutorService worker = new ThreadPoolExecutor(
-            1, 1, 0, SECONDS, new ArrayBlockingQueue<>(MAX_QUEUED_TASKS), new LowPriorityThreads("recount"));
+            1, 1, 0, SECONDS, new ArrayBlockingQueue<>(MAX_QUEUED_TASKS), new LowPriorityThreads("recount", 10));
 
     /** Running, or just finished. Guarded by this. */
     private final Map<Recount, Job> jobs = new HashMap<>();

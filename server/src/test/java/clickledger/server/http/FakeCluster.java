@@ -199,6 +199,12 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     }
 
     @Override
+    public void send(int node, Request<?> request) {}
+
+    @Override
+    public void reset(int node) {}
+
+    @Override
     public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
         services.put(type, request -> handler.handle(self(), type.cast(request)));
     }

@@ -6,70 +6,70 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 
-/** Routes one replica's or one client's calls. It may ask any replica that believes that it leads. */
+/** Routes a client's calls. It may ask any replica that believes that it leads. */
 final class Caller implements Shards {
     private static final long PAUSE_MS = 100;
 
     private final World world;
-    private final int from;
-    private final Executor loop;
-    private final Consumer<String> steps;
+    private final Scheduler scheduler;
 
-    Caller(World world, int from, Executor loop, Consumer<String> steps) {
+    Caller(World world) {
         this.world = world;
-        this.from = from;
-        this.loop = loop;
-        this.steps = steps;
-    }
-
-    @Override
-    public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-        CompletableFuture<R> answer = new CompletableFuture<>();
-        tryLeader(shard, request, world.scheduler().nowMs() + timeoutMs, false, answer);
-        return answer;
-    }
-
-    @Override
-    public <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs) {
-        steps.accept("sends " + request.getClass().getSimpleName() + " to " + shard + " on node " + node);
-        Member member = world.group(shard).on(node);
-        return world.network()
-                .call(from, node, request, timeoutMs, loop, sent -> member == null ? absent() : member.handle(sent));
-    }
-
-    @Override
-    public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
-        steps.accept("sends " + request.getClass().getSimpleName() + " to node " + node);
-        return world.network().call(from, node, request, timeoutMs, loop, sent -> world.serve(node, sent));
-    }
-
-    /** Paused and cut-off nodes are sometimes still named, as they are until their heartbeats are missed. */
-    @Override
-    public List<Integer> servingNodes(ShardId shard) {
-        return world.group(shard).members().stream()
-                .filter(member ->
-                        member.serving() && (heard(member) || world.scheduler().chance(0.2)))
-                .map(member -> member.node().id())
-                .toList();
+        scheduler = world.scheduler();
     }
 
     static <T> CompletableFuture<T> absent() {
         return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "nothing serves that here"));
     }
 
-    private boolean heard(Member member) {
-        return member.node().running()
-                && world.network().connects(from, member.node().id());
+    @Override
+    public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
+        CompletableFuture<R> answer = new CompletableFuture<>();
+        tryLeader(shard, request, scheduler.nowMs() + timeoutMs, false, answer);
+        return answer;
     }
 
+    @Override
+    public <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs) {
+        return call(node, request, timeoutMs, (program, sent) -> program.host().handle(shard, sent));
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
+        return call(
+                node, request, timeoutMs, (program, sent) -> program.transport().dispatch(node, sent));
+    }
+
+    @Override
+    public List<Integer> servingNodes(ShardId shard) {
+        return world.group(shard).members().stream()
+                .filter(Member::serving)
+                .map(member -> member.node().id())
+                .toList();
+    }
+
+    private <R> CompletableFuture<R> call(
+            int node,
+            Request<R> request,
+            long timeoutMs,
+            BiFunction<Program, Request<?>, CompletableFuture<?>> handler) {
+        return world.network()
+                .call(
+                        Network.OUTSIDE,
+                        node,
+                        request,
+                        timeoutMs,
+                        task -> scheduler.after(0, task),
+                        sent -> world.node(node).receive(program -> handler.apply(program, sent)));
+    }
+
+    /** Paused nodes are sometimes still asked, as they are until their heartbeats are missed. */
     private <R> void tryLeader(
             ShardId shard, Request<R> request, long deadlineMs, boolean maybeStored, CompletableFuture<R> answer) {
-        Scheduler scheduler = world.scheduler();
-        List<Member> leaders = world.group(shard).members().stream()
-                .filter(member -> member.believesItLeads() && (heard(member) || scheduler.chance(0.1)))
+        List<Member> leaders = world.group(shard).leaders().stream()
+                .filter(member -> member.node().running() || scheduler.chance(0.1))
                 .toList();
         CompletableFuture<R> attempt = leaders.isEmpty()
                 ? absent()
@@ -80,7 +80,7 @@ final class Caller implements Shards {
                         shard,
                         request,
                         Math.max(1, deadlineMs - scheduler.nowMs()));
-        attempt.whenComplete((value, failure) -> {
+        var _ = attempt.whenComplete((value, failure) -> {
             if (failure == null) {
                 answer.complete(value);
                 return;
@@ -90,13 +90,12 @@ final class Caller implements Shards {
             boolean unsure = maybeStored || code == Refusal.Code.UNKNOWN;
             boolean passing = code == Refusal.Code.UNAVAILABLE || code == Refusal.Code.UNKNOWN;
             if (passing && scheduler.nowMs() + PAUSE_MS < deadlineMs) {
-                scheduler.after(
-                        PAUSE_MS, () -> loop.execute(() -> tryLeader(shard, request, deadlineMs, unsure, answer)));
+                scheduler.after(PAUSE_MS, () -> tryLeader(shard, request, deadlineMs, unsure, answer));
                 return;
             }
             boolean claimsNotStored = code == Refusal.Code.UNAVAILABLE || code == Refusal.Code.OVERLOADED;
             Refusal last = new Refusal(unsure && claimsNotStored ? Refusal.Code.UNKNOWN : code, refusal.getMessage());
-            loop.execute(() -> answer.completeExceptionally(last));
+            scheduler.after(0, () -> answer.completeExceptionally(last));
         });
     }
 }

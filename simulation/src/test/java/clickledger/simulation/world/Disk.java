@@ -1,142 +1,140 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.host.StoredCheckpoint;
+import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.Refusal;
-import java.util.HashMap;
-import java.util.HashSet;
+import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
+import clickledger.raft.Voters;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
-/** What one replica keeps through a crash: finished files and its last checkpoint. Unfinished files vanish. */
+/** What one replica keeps on disk, for checkers, whose reads are no steps. */
 public final class Disk {
-    private final Scheduler scheduler;
-    private final MemoryFileStore files = new MemoryFileStore();
-    private final Map<String, FileRef> refs = new HashMap<>();
-    private final Map<String, FileRef> checkpointed = new HashMap<>();
-    private Checkpoint checkpoint;
+    private final Supplier<? extends clickledger.cluster.machine.Disk> disk;
+    private final ShardId shard;
 
-    Disk(Scheduler scheduler) {
-        this.scheduler = scheduler;
+    private interface Access<T> {
+        T to(clickledger.cluster.machine.Disk disk) throws IOException;
     }
 
-    /** For checkers, whose reads are no steps. */
+    Disk(Supplier<? extends clickledger.cluster.machine.Disk> disk, ShardId shard) {
+        this.disk = disk;
+        this.shard = shard;
+    }
+
     public FileStore files() {
-        return files;
-    }
-
-    /** Null before the first. */
-    public Checkpoint checkpoint() {
-        return checkpoint;
-    }
-
-    public boolean has(FileRef file) {
-        return file.equals(refs.get(file.name()));
-    }
-
-    /** The checkpoint and its files, on a disk of their own. */
-    public Disk backUp() {
-        Disk copy = new Disk(scheduler);
-        copy.install(this);
-        return copy;
-    }
-
-    void save(Checkpoint next) {
-        checkpointed.clear();
-        for (FileRef file : CheckpointPart.expand(files, next.files()).toList()) {
-            scheduler.check(has(file), Invariant.CHECKPOINT_IS_WHOLE, () -> "a checkpoint names the absent " + file);
-            checkpointed.put(file.name(), file);
-        }
-        checkpoint = next;
-    }
-
-    void install(Disk from) {
-        checkpointed.clear();
-        CheckpointPart.expand(from.files, from.checkpoint.files())
-                .filter(file -> !has(file))
-                .forEach(file -> copy(from, file));
-        save(from.checkpoint);
-    }
-
-    void copy(Disk from, FileRef file) {
-        try (FileStore.Sink sink = files.create(file.name())) {
-            sink.write(from.files.bytes(file.name()));
-            finished(sink.finish());
-        }
-    }
-
-    /** The store as one life of the replica sees it: every change is a step at which the node may crash. */
-    FileStore openedBy(SimulatedLoop loop) {
         return new FileStore() {
-            private final Set<String> deleted = new HashSet<>();
-
             @Override
             public Sink create(String name) {
-                return steppingSink(name, loop);
+                throw new UnsupportedOperationException();
             }
 
             @Override
             public void read(String name, long position, byte[] into, int offset, int length) {
-                if (deleted.contains(name) && !refs.containsKey(name)) {
-                    throw new Refusal(Refusal.Code.UNAVAILABLE, name + " was retired while it was being read");
+                try {
+                    System.arraycopy(disk.get().read(pathOf(name), position, length), 0, into, offset, length);
+                } catch (IOException e) {
+                    throw new DamagedFileException(name, e.toString());
                 }
-                files.read(name, position, into, offset, length);
             }
 
             @Override
             public List<String> list() {
-                return files.list();
+                return with(now -> now.list(shard + "/files"));
             }
 
             @Override
             public void delete(String name) {
-                loop.step("deletes " + name);
-                changes(name, null);
-                deleted.add(name);
-                refs.remove(name);
-                files.delete(name);
+                throw new UnsupportedOperationException();
             }
         };
     }
 
-    private FileStore.Sink steppingSink(String name, SimulatedLoop loop) {
-        FileStore.Sink sink = files.create(name);
-        return new FileStore.Sink() {
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                sink.write(bytes, offset, length);
-            }
-
-            @Override
-            public FileRef finish() {
-                loop.step("writes " + name);
-                FileRef file = finished(sink.finish());
-                loop.step("wrote " + name);
-                return file;
-            }
-
-            @Override
-            public void close() {
-                sink.close();
-            }
-        };
+    /** Null before the first, while a copy replaces it, and if it is damaged. */
+    public Checkpoint checkpoint() {
+        try {
+            return StoredCheckpoint.read(disk.get(), shard)
+                    .map(StoredCheckpoint::checkpoint)
+                    .orElse(null);
+        } catch (IOException | DamagedFileException _) {
+            return null;
+        }
     }
 
-    private FileRef finished(FileRef file) {
-        changes(file.name(), file);
-        refs.put(file.name(), file);
-        return file;
+    public boolean has(FileRef file) {
+        CRC32C crc = new CRC32C();
+        try {
+            crc.update(disk.get().read(pathOf(file.name())).orElseThrow(IOException::new));
+        } catch (IOException _) {
+            return false;
+        }
+        return disk.get().sizeBytes(pathOf(file.name())) == file.sizeBytes() && (int) crc.getValue() == file.crc32c();
     }
 
-    private void changes(String name, FileRef content) {
-        FileRef needed = checkpointed.get(name);
-        scheduler.check(
-                needed == null || needed.equals(content),
-                Invariant.CHECKPOINT_IS_WHOLE,
-                () -> name + ", which the durable checkpoint names, was " + (content == null ? "deleted" : "changed"));
+    /** Whether there is a checkpoint, and all its files are sound. */
+    public boolean isWhole() {
+        try {
+            return checkpoint() != null && checkpointedFiles().allMatch(this::has);
+        } catch (DamagedFileException _) {
+            return false;
+        }
+    }
+
+    /** The checkpoint and its files, on a disk of their own. */
+    public Disk backUp() {
+        SimulatedDisk elsewhere = new SimulatedDisk(new SplittableRandom(0));
+        Disk copy = new Disk(() -> elsewhere, shard);
+        copy.install(this, checkpoint().index(), checkpoint().state());
+        return copy;
+    }
+
+    /** As a restore does it. */
+    void seed(Disk backup, byte[] state) {
+        install(backup, 1, state);
+    }
+
+    Stream<FileRef> checkpointedFiles() {
+        Checkpoint checkpoint = checkpoint();
+        return checkpoint == null ? Stream.empty() : CheckpointPart.expand(files(), checkpoint.files());
+    }
+
+    private void install(Disk from, long index, byte[] state) {
+        with(into -> {
+            for (FileRef file : from.checkpointedFiles().toList()) {
+                into.replace(
+                        pathOf(file.name()),
+                        from.disk.get().read(pathOf(file.name())).orElseThrow());
+            }
+            StoredCheckpoint.write(
+                    into,
+                    shard,
+                    new StoredCheckpoint(
+                            new Base(index, 1, Voters.UNKNOWN),
+                            state,
+                            from.checkpoint().files()));
+            return into;
+        });
+    }
+
+    private String pathOf(String name) {
+        return shard + "/files/" + name;
+    }
+
+    private <T> T with(Access<T> access) {
+        try {
+            return access.to(disk.get());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

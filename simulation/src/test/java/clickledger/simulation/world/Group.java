@@ -1,172 +1,119 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.group.RaftMember;
 import clickledger.core.io.Wire;
-import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
-import java.util.ArrayList;
+import clickledger.raft.MemberId;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
-/**
- * One shard's replicated log: what Raft guarantees, without Raft. There is one committed sequence; only a leader that
- * reaches a majority extends it; and of a deposed leader's uncommitted entries, any prefix may survive.
- */
+/** One shard, seen from above. It holds the replicas to what consensus promises. */
 public final class Group {
-    private static final int HEARTBEAT_MS = 150;
-    private static final int ELECTION_TIMEOUT_MS = 500;
-    private static final int STEP_DOWN_MS = 3000;
+    private record Applied(byte[] entry, byte[] result) {}
 
     private final World world;
     private final Scheduler scheduler;
     private final ShardId shard;
-    private final List<Member> members = new ArrayList<>();
+    private final TreeMap<Long, Applied> applied = new TreeMap<>();
+    private final Map<Long, MemberId> leaders = new HashMap<>();
 
-    /** The entry at index i is element i - 1. A term's first is null, which gives the indexes their gaps. */
-    private final List<byte[]> log = new ArrayList<>();
-
-    private final Map<Integer, byte[]> results = new HashMap<>();
-    private Term term;
-
-    Group(World world, ShardId shard, List<Node> nodes) {
+    Group(World world, ShardId shard) {
         this.world = world;
         this.shard = shard;
         scheduler = world.scheduler();
-        nodes.forEach(node -> members.add(new Member(world, this, node)));
-        scheduler.after(scheduler.random().nextInt(HEARTBEAT_MS), this::heartbeat);
     }
 
     public ShardId shard() {
         return shard;
     }
 
+    /** The replicas that the roster wants. */
     public List<Member> members() {
-        return members;
+        return world.roster().targets().stream()
+                .filter(target -> target.shard().equals(shard))
+                .flatMap(target -> target.nodes().stream())
+                .map(this::on)
+                .toList();
     }
 
-    /** Null if the node has no replica of this shard. */
     public Member on(int node) {
-        return members.stream()
-                .filter(member -> member.node().id() == node)
-                .findAny()
-                .orElse(null);
+        return new Member(world.node(node), shard);
     }
 
-    /** Elects the member, if it could win. The old leader hears of it a little later, if at all. */
-    public void elect(Member candidate) {
-        if (candidate.sound()
-                && candidate.logged() == log.size()
-                && reachesMajority(candidate)
-                && !candidate.inOffice()) {
-            if (term != null) {
-                int surviving = scheduler.random().nextInt(term.uncommitted.size() + 1);
-                term.uncommitted.subList(0, surviving).forEach(proposal -> log.add(proposal.entry()));
-            }
-            log.add(null);
-            scheduler.trace(() -> "node " + candidate.node().id() + " leads " + shard + " from " + log.size());
-            term = new Term(candidate, log.size(), scheduler.nowMs());
-            candidate.takeOffice(term);
-            // Winning stands for having committed the first entry, so a majority has it from now on.
-            members.stream().filter(member -> reaches(candidate, member)).forEach(member -> send(candidate, member));
-        }
+    /** All that believe that they lead. */
+    public List<Member> leaders() {
+        return world.nodes().stream()
+                .map(node -> on(node.id()))
+                .filter(Member::believesItLeads)
+                .toList();
     }
 
-    /** Elects the member as soon as it could win, and says whether it leads the present term. */
-    public boolean passLeadTo(Member member) {
-        elect(member);
-        return term != null && term.equals(member.term());
+    /** Asks whoever leads to pass the lead to the member. */
+    public void passLeadTo(Member member) {
+        member.raft().map(RaftMember::self).ifPresent(heir -> leaders().forEach(leader -> leader.passLeadTo(heir)));
     }
 
-    /** Before anything has run: the log begins behind a restored checkpoint, as entry 1. */
-    void seed(Disk backup, byte[] state) {
-        log.add(null);
-        for (Member member : members) {
-            member.disk().install(backup);
-            member.disk().save(new Checkpoint(1, state, backup.checkpoint().files()));
-            member.store(1);
-        }
+    public boolean hasHadLeader() {
+        return !leaders.isEmpty();
     }
 
-    byte[] entry(int index) {
-        return log.get(index - 1);
+    /** Whether the voters are those that the roster wants. */
+    public boolean isPlaced() {
+        List<Integer> wanted =
+                members().stream().map(member -> member.node().id()).sorted().toList();
+        return members().stream()
+                .allMatch(member -> member.report()
+                        .filter(report -> report.voters().equals(wanted))
+                        .isPresent());
     }
 
-    void applied(int index, Object result) {
-        byte[] encoded = Wire.pack(result);
-        byte[] first = results.putIfAbsent(index, encoded);
+    @Override
+    public String toString() {
+        return shard + " "
+                + world.nodes().stream()
+                        .map(node -> node.id() + ": "
+                                + on(node.id())
+                                        .raft()
+                                        .map(raft -> raft.self() + " " + raft.status() + " "
+                                                + on(node.id()).report())
+                                        .orElse("none"))
+                        .toList();
+    }
+
+    /** The last command that any replica has applied, or -1. */
+    long lastAppliedIndex() {
+        return applied.isEmpty() ? -1 : applied.lastKey();
+    }
+
+    /** {@code previousIndex} is that of the replica's last command or of its checkpoint. */
+    void applies(long previousIndex, long index, byte[] entry) {
+        Applied first = applied.get(index);
+        boolean same = first == null ? index > lastAppliedIndex() : Arrays.equals(first.entry(), entry);
         scheduler.check(
-                first == null || Arrays.equals(first, encoded),
+                same && applied.subMap(previousIndex, false, index, false).isEmpty(),
+                Invariant.ONE_HISTORY,
+                () -> "the replicas of " + shard + " differ by entry " + index);
+        applied.putIfAbsent(index, new Applied(entry.clone(), null));
+    }
+
+    void applied(long index, Object result) {
+        byte[] encoded = Wire.pack(result);
+        Applied first = applied.get(index);
+        scheduler.check(
+                first.result() == null || Arrays.equals(first.result(), encoded),
                 Invariant.REPLICAS_AGREE,
                 () -> "entry " + index + " of " + shard + " gave " + result + ", and something else before");
+        applied.put(index, new Applied(first.entry(), encoded));
     }
 
-    void replicateSoon() {
-        scheduler.after(1 + scheduler.random().nextInt(scheduler.chance(0.02) ? 400 : 8), this::replicate);
-    }
-
-    private void heartbeat() {
-        replicate();
-        for (Member member : members) {
-            Term believed = member.term();
-            if (believed != null && (silentMs(believed) > STEP_DOWN_MS || member.hasWrongClock())) {
-                member.stepDown();
-            }
-        }
-        if (term == null || silentMs(term) > ELECTION_TIMEOUT_MS) {
-            elect(members.get(scheduler.random().nextInt(members.size())));
-        }
-        scheduler.after(HEARTBEAT_MS, this::heartbeat);
-    }
-
-    private long silentMs(Term of) {
-        return scheduler.nowMs() - of.lastMajorityMs;
-    }
-
-    @SuppressWarnings("ReferenceEquality") // A term is one object.
-    private void replicate() {
-        if (term == null || term.leader.term() != term || !reachesMajority(term.leader)) {
-            return;
-        }
-        Member leader = term.leader;
-        term.lastMajorityMs = scheduler.nowMs();
-        for (Term.Proposal proposal : term.uncommitted) {
-            log.add(proposal.entry());
-            term.unapplied.put(log.size(), proposal.result());
-        }
-        term.uncommitted.clear();
-        for (Member member : members) {
-            if (!reaches(leader, member)) {
-                continue;
-            }
-            if (member != leader) {
-                member.stepDown();
-            }
-            send(leader, member);
-            member.applyThrough(log.size());
-        }
-        leader.confirmBarriers(log.size());
-    }
-
-    /** The leader has trimmed its log up to its checkpoint, so a member that is further behind gets the files. */
-    private void send(Member leader, Member to) {
-        if (to.logged() < leader.checkpointIndex()) {
-            to.install(leader);
-        }
-        to.store(log.size());
-    }
-
-    private boolean reachesMajority(Member from) {
-        int votes = 0;
-        for (Member member : members) {
-            votes += member.sound() && reaches(from, member) ? 1 : 0;
-        }
-        return votes > members.size() / 2;
-    }
-
-    private boolean reaches(Member from, Member to) {
-        return from.node().running()
-                && to.node().running()
-                && world.network().connects(from.node().id(), to.node().id());
+    void leads(long term, MemberId leader) {
+        MemberId first = leaders.putIfAbsent(term, leader);
+        scheduler.check(
+                first == null || first.equals(leader),
+                Invariant.ONE_HISTORY,
+                () -> first + " and " + leader + " both lead " + shard + " in term " + term);
     }
 }

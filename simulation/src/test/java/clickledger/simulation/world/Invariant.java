@@ -20,6 +20,10 @@ public enum Invariant {
     /** Positions are gapless, stamps never go back, and no segment spans a cut. */
     ARCHIVE_IS_WHOLE,
 
+    /** A term has one leader, and all replicas apply the same entries at the same indexes. */
+    ONE_HISTORY,
+    /** A read barrier passes only once the replica has all that any replica had applied before the read came. */
+    READS_ARE_FRESH,
     /** The same entry gives the same result on every replica, and in the end they hold the same. */
     REPLICAS_AGREE,
 

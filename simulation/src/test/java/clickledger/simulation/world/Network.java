@@ -1,6 +1,6 @@
 package clickledger.simulation.world;
 
-import clickledger.core.io.Wire;
+import clickledger.cluster.net.Frame;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.util.HashSet;
@@ -51,8 +51,10 @@ public final class Network {
         return scheduler.nowMs() > heldUntilMs;
     }
 
-    boolean connects(int a, int b) {
-        return passes(a, b) && passes(b, a);
+    void post(int from, int to, Request<?> request, Function<Request<?>, CompletableFuture<?>> server) {
+        sendRequest(from, to, () -> {
+            var _ = server.apply(from == to ? request : copy(request));
+        });
     }
 
     <R> CompletableFuture<R> call(
@@ -78,11 +80,7 @@ public final class Network {
                                 }
                             }));
                 });
-        send(from, to, serve);
-        // A client's repeats are its own retries, so that "certainly not stored" can be checked.
-        if (from != OUTSIDE && from != to && scheduler.chance(trouble)) {
-            scheduler.after(scheduler.random().nextInt(LONGEST_DELAY_MS), () -> send(from, to, serve));
-        }
+        sendRequest(from, to, serve);
         scheduler.after(Math.min(timeoutMs, SILENCE_MS), () -> {
             if (!answer.isDone()) {
                 if (from == OUTSIDE) {
@@ -94,14 +92,18 @@ public final class Network {
         return answer;
     }
 
-    boolean loses() {
-        return scheduler.chance(trouble);
+    /** A client's repeats are its own retries, so that "certainly not stored" can be checked. */
+    private void sendRequest(int from, int to, Runnable arrival) {
+        send(from, to, arrival);
+        if (from != OUTSIDE && from != to && scheduler.chance(trouble)) {
+            scheduler.after(scheduler.random().nextInt(LONGEST_DELAY_MS), () -> send(from, to, arrival));
+        }
     }
 
     private void send(int from, int to, Runnable arrival) {
         if (from == to) {
             scheduler.after(0, arrival);
-        } else if (passes(from, to) && !loses()) {
+        } else if (passes(from, to) && !scheduler.chance(trouble)) {
             int delayMs = 1 + scheduler.random().nextInt(scheduler.chance(trouble) ? LONGEST_DELAY_MS : USUAL_DELAY_MS);
             scheduler.after(delayMs, arrival);
         }
@@ -114,7 +116,7 @@ public final class Network {
     @SuppressWarnings("unchecked") // It is decoded as its own class.
     private <T> T copy(T message) {
         try {
-            return (T) Wire.decode(Wire.encode(message), message.getClass());
+            return (T) Frame.of(0, message).message();
         } catch (RuntimeException e) {
             throw scheduler.fail(Invariant.NO_REPLICA_FAILS, message + " doesn't survive the wire", e);
         }

@@ -1,10 +1,22 @@
 package clickledger.simulation.world;
 
-import java.util.ArrayList;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.config.Settings;
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.net.ReplicaReport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
-/** One machine: its process can crash or pause, its disk can be emptied, and its clock can be wrong. */
+/** One machine: its disks, its clock, and the program that runs on it. */
 public final class Node {
     /** Unwinds the task during which its node crashed. */
     static final class Crash extends Error {
@@ -13,19 +25,30 @@ public final class Node {
         }
     }
 
-    private final int id;
+    /** A log so short that a replica which was away for a moment must copy a checkpoint, or one that never is trimmed. */
+    private static final List<String> LOG_KEEPS = List.of("8k", "8k", "64k", "1g");
+
+    private final World world;
     private final Scheduler scheduler;
-    private final List<Member> members = new ArrayList<>();
-    private final List<Runnable> deferred = new ArrayList<>();
-    private Predicate<String> crashesAt = _ -> false;
-    private boolean up;
-    private boolean paused;
+    private final int id;
+    private final String logKeep;
+    private SimulatedDisk data;
+    private SimulatedDisk config;
+    private Program program;
+    private Predicate<String> crashesAt;
     private boolean diskLow;
+    private boolean diskSlow;
+    private boolean badDisk;
+    private double faltering;
     private long skewMs;
 
-    Node(int id, Scheduler scheduler) {
+    Node(World world, int id) {
+        this.world = world;
         this.id = id;
-        this.scheduler = scheduler;
+        scheduler = world.scheduler();
+        logKeep = LOG_KEEPS.get(scheduler.random().nextInt(LOG_KEEPS.size()));
+        data = newDisk();
+        config = newDisk();
     }
 
     public int id() {
@@ -33,54 +56,100 @@ public final class Node {
     }
 
     public boolean running() {
-        return up && !paused;
+        return program != null && !program.isPaused();
+    }
+
+    /** Whether it runs, and each of its replicas has caught up and votes. */
+    public boolean ready() {
+        return running()
+                && program.host().reports().stream().allMatch(ReplicaReport::serving)
+                && world.groups().stream()
+                        .allMatch(group -> !group.members().contains(group.on(id))
+                                || group.on(id).serving());
     }
 
     public void start() {
-        if (!up) {
-            scheduler.trace(() -> "node " + id + " starts");
-            up = true;
-            members.forEach(Member::open);
+        if (program == null) {
+            trace("starts");
+            Program starting = new Program(world, this);
+            Logs.speaker(starting);
+            Map<String, String> settings =
+                    Map.of("node.id", "" + id, "data.dir", "data", "disk.reserve", "1k", "log.keep", logKeep);
+            Predicate<String> later = crashesAt;
+            crashesAt = null;
+            try {
+                starting.start(
+                        new NodeConfig(Path.of("config"), world.definition(), new Settings(settings, Setting.OF_NODE)));
+                program = starting;
+            } catch (IOException | UncheckedIOException e) {
+                starting.expect(e);
+                starting.kill();
+            }
+            crashesAt = later;
         }
     }
 
+    /** The program dies, or the power fails, which also loses or tears what was not synced. */
     public void crash() {
-        scheduler.trace(() -> "node " + id + " crashes");
-        up = false;
-        paused = false;
-        deferred.clear();
-        members.forEach(Member::stop);
+        if (program != null) {
+            boolean powerCut = scheduler.chance(0.5);
+            trace(powerCut ? "loses power" : "crashes");
+            program.kill();
+            program = null;
+            if (powerCut) {
+                data.cutPower();
+                config.cutPower();
+            }
+        }
     }
 
-    /** The test is asked before and after every durable step: a file, a checkpoint, a proposal or a message. */
+    /** The test is asked before and after every durable step: a file, a sync, a checkpoint, a proposal or a message. */
     public void crashWhen(Predicate<String> atStep) {
         crashesAt = atStep;
     }
 
     public void pause() {
-        scheduler.trace(() -> "node " + id + " pauses");
-        paused = up;
+        trace("pauses");
+        program().ifPresent(Program::pause);
     }
 
     public void resume() {
-        paused = false;
-        deferred.forEach(task -> scheduler.after(0, () -> run(task)));
-        deferred.clear();
+        program().ifPresent(Program::resume);
     }
 
-    public void emptyDisk() {
+    /** Whether it runs, and its cluster time has fallen behind its wall clock. */
+    public boolean clockLags() {
+        return running() && program.clockLags();
+    }
+
+    public SimulatedDisk newDisk() {
+        return new SimulatedDisk(scheduler.random().split());
+    }
+
+    public SimulatedDisk dataDisk() {
+        return data;
+    }
+
+    public SimulatedDisk configDisk() {
+        return config;
+    }
+
+    /** Stops the machine, and gives it these disks in place of its own. */
+    public void mount(SimulatedDisk newData, SimulatedDisk newConfig) {
         crash();
-        scheduler.trace(() -> "node " + id + " loses its disk");
-        members.forEach(Member::emptyDisk);
+        trace(newConfig.equals(config) ? "gets another data disk" : "gets other disks");
+        setDiskFaltering(0);
+        data = newData;
+        config = newConfig;
     }
 
-    /** False from the loss of its disk until all its replicas have caught up. */
-    public boolean sound() {
-        return members.stream().allMatch(Member::sound);
+    /** From now on, errors of the disk on this node are no bugs. */
+    public void expectDiskErrors() {
+        badDisk = true;
     }
 
     public void skewClock(long byMs) {
-        scheduler.trace(() -> "node " + id + " has a clock that is off by " + byMs + " ms");
+        trace("has a clock that is off by " + byMs + " ms");
         skewMs = byMs;
     }
 
@@ -88,33 +157,83 @@ public final class Node {
         diskLow = low;
     }
 
-    boolean up() {
-        return up;
+    /** The share of calls that fail without saying anything about the stored bytes, as when descriptors run out. */
+    public void setDiskFaltering(double share) {
+        faltering = share;
+        data.setPassingErrorRate(share);
+    }
+
+    public void setDiskSlow(boolean slow) {
+        diskSlow = slow;
+    }
+
+    public void trace(String event) {
+        scheduler.trace(() -> "node " + id + " " + event);
+    }
+
+    World world() {
+        return world;
+    }
+
+    Optional<Program> program() {
+        return Optional.ofNullable(program);
+    }
+
+    /** For checkers, whose calls never falter. */
+    clickledger.cluster.machine.Disk steadyDataDisk() {
+        return faltering == 0
+                ? data
+                : Interposer.around(clickledger.cluster.machine.Disk.class, data, (_, _, call) -> {
+                    data.setPassingErrorRate(0);
+                    try {
+                        return call.get();
+                    } finally {
+                        data.setPassingErrorRate(faltering);
+                    }
+                });
     }
 
     boolean diskLow() {
         return diskLow;
     }
 
+    boolean hasHadBadDisk() {
+        return badDisk;
+    }
+
     long skewMs() {
         return skewMs;
     }
 
-    void host(Member member) {
-        members.add(member);
+    int diskDelayMs() {
+        return scheduler.random().nextInt(diskSlow ? 900 : scheduler.chance(0.01) ? 200 : 4);
     }
 
-    void run(Runnable task) {
-        if (paused) {
-            deferred.add(task);
-        } else {
-            task.run();
+    /** Hands a message to the program, on its loop. */
+    CompletableFuture<?> receive(Function<Program, CompletableFuture<?>> handler) {
+        Program callee = program;
+        if (callee == null) {
+            return Caller.absent();
         }
+        CompletableFuture<Object> answer = new CompletableFuture<>();
+        callee.run(() -> {
+            var _ = CompletableFuture.completedFuture(callee)
+                    .thenCompose(handler::apply)
+                    .whenComplete((value, failure) -> {
+                        if (failure == null && callee.isAlive()) {
+                            answer.complete(value);
+                        } else if (callee.isAlive()) {
+                            callee.expect(failure);
+                            answer.completeExceptionally(failure);
+                        }
+                    });
+        });
+        return answer;
     }
 
-    void step(String step) {
-        scheduler.trace(() -> "node " + id + " " + step);
-        if (crashesAt.test(step)) {
+    void step(Supplier<String> step) {
+        scheduler.trace(() -> "node " + id + " " + step.get());
+        if (crashesAt != null && crashesAt.test(step.get())) {
             crash();
             throw new Crash();
         }

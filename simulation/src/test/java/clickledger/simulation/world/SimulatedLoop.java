@@ -1,35 +1,38 @@
 package clickledger.simulation.world;
 
-import clickledger.core.replica.Loop;
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.ReplicaLoop;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
-/** The loop of one life of one replica. Work on "other threads" runs whole, at a random later moment. */
-final class SimulatedLoop implements Loop {
+/** A loop of one program: the node's, or that of one run of a replica. Work on "other threads" runs whole, at a random later moment. */
+final class SimulatedLoop implements NodeLoop, ReplicaLoop {
     private final Scheduler scheduler;
-    private final Node node;
-    private final String name;
+    private final Program program;
+    private final LongSupplier clock;
+    private final Consumer<Throwable> onFailure;
+    private final Consumer<DamagedFileException> onDamage;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+
     private boolean stopped;
 
-    SimulatedLoop(Scheduler scheduler, Node node, String name) {
+    SimulatedLoop(
+            Scheduler scheduler,
+            Program program,
+            LongSupplier clock,
+            Consumer<Throwable> onFailure,
+            Consumer<DamagedFileException> onDamage) {
         this.scheduler = scheduler;
-        this.node = node;
-        this.name = name;
-    }
-
-    void stop() {
-        stopped = true;
-    }
-
-    /** A future's callback swallows a crash and goes on, so every effect checks that its replica still lives. */
-    void step(String step) {
-        if (stopped) {
-            throw new Node.Crash();
-        }
-        node.step(name + " " + step);
+        this.program = program;
+        this.clock = clock;
+        this.onFailure = onFailure;
+        this.onDamage = onDamage;
     }
 
     @Override
@@ -40,48 +43,76 @@ final class SimulatedLoop implements Loop {
 
     @Override
     public void schedule(long delayMs, Runnable task) {
-        scheduler.after(
-                delayMs,
-                () -> node.run(() -> {
-                    try {
-                        if (!stopped) {
-                            task.run();
-                        }
-                    } catch (RuntimeException e) {
-                        expectRefusal(new IllegalStateException("a task threw", e));
-                    }
-                }));
+        if (!isStopped()) {
+            scheduler.after(delayMs, () -> program.run(() -> run(task)));
+        }
     }
 
     @Override
     public long elapsedMs() {
-        return scheduler.nowMs();
+        return clock.getAsLong();
     }
 
     @Override
     public <T> CompletableFuture<T> background(Callable<T> work) {
-        return elsewhere(work, scheduler.random().nextInt(scheduler.chance(0.05) ? 2000 : 30));
+        return elsewhere(work, scheduler.random().nextInt(scheduler.chance(0.05) ? 2000 : 30), 5);
     }
 
     @Override
     public <T> CompletableFuture<T> query(Callable<T> work) {
-        return elsewhere(work, scheduler.random().nextInt(scheduler.chance(0.05) ? 1000 : 5));
+        return elsewhere(work, scheduler.random().nextInt(scheduler.chance(0.05) ? 1000 : 5), 5);
     }
 
-    void expectRefusal(Throwable failure) {
-        if (!stopped && !(Refusal.unwrap(failure) instanceof Refusal)) {
-            throw scheduler.fail(Invariant.NO_REPLICA_FAILS, name + " on node " + node.id() + " failed", failure);
+    @Override
+    public <T> CompletableFuture<T> blocking(Callable<T> work) {
+        return elsewhere(work, program.node().diskDelayMs(), 2);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> adopt(CompletableFuture<T> outcome) {
+        return ReplicaLoop.super.adopt(outcome);
+    }
+
+    @Override
+    public boolean isStopped() {
+        return stopped || !program.isAlive();
+    }
+
+    @Override
+    public void stop() {
+        stopped = true;
+    }
+
+    @Override
+    public CompletableFuture<?> finish(Runnable last) {
+        stop();
+        return program.loop().blocking(Executors.callable(last));
+    }
+
+    private void run(Runnable task) {
+        try {
+            if (!stopped) {
+                task.run();
+            }
+        } catch (RuntimeException e) {
+            if (program.isAlive()) {
+                stop();
+                onFailure.accept(e);
+            }
         }
     }
 
-    private <T> CompletableFuture<T> elsewhere(Callable<T> work, long delayMs) {
+    private <T> CompletableFuture<T> elsewhere(Callable<T> work, long delayMs, int returnMs) {
         CompletableFuture<T> result = new CompletableFuture<>();
         schedule(delayMs, () -> {
             try {
                 T value = work.call();
-                schedule(scheduler.random().nextInt(5), () -> result.complete(value));
+                schedule(scheduler.random().nextInt(returnMs), () -> result.complete(value));
             } catch (Exception e) {
-                expectRefusal(e);
+                program.expect(e);
+                if (Refusal.unwrap(e) instanceof DamagedFileException damage) {
+                    onDamage.accept(damage);
+                }
                 execute(() -> result.completeExceptionally(e));
             }
         });

@@ -1,61 +1,54 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.members.Roster;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
-import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** A cluster of simulated machines that run real replicas. It knows nothing of clicks. */
+/** A cluster of simulated machines that run the shipping consensus, logs, disk identity and catch-up. It knows nothing of clicks. */
 public final class World {
-    /** Answers the requests that go to a node rather than to a replica. */
+    /** Answers the requests to a node that its replication doesn't serve. */
     public interface NodeService {
         CompletableFuture<?> answer(int node, Request<?> request);
     }
 
-    private static final long CLOCK_TOLERANCE_MS = 2000;
-
     private final Scheduler scheduler;
-    private final ClusterSpec spec;
     private final Replica.Factory replicas;
     private final Network network;
     private final List<Node> nodes = new ArrayList<>();
     private final Map<ShardId, Group> groups = new LinkedHashMap<>();
-    private NodeService service;
+    private ClusterDefinition definition;
+    private NodeService service = (_, _) -> Caller.absent();
     private long skippedMs;
 
     /** Up to four nodes keep three replicas, and more keep five. */
     public World(Scheduler scheduler, ClusterSpec spec, int nodeCount, Replica.Factory replicas) {
+        Logs.require();
         this.scheduler = scheduler;
-        this.spec = spec;
         this.replicas = replicas;
         network = new Network(scheduler);
-        IntStream.rangeClosed(1, nodeCount).forEach(id -> nodes.add(new Node(id, scheduler)));
-        for (ShardId shard : spec.allShards()) {
-            List<Node> hosts = IntStream.range(0, nodeCount < 5 ? 3 : 5)
-                    .mapToObj(i -> nodes.get((groups.size() + i) % nodeCount))
-                    .toList();
-            groups.put(shard, new Group(this, shard, hosts));
-        }
-        nodes.forEach(Node::start);
+        definition = define(spec, nodeCount, null);
+        spec.allShards().forEach(shard -> groups.put(shard, new Group(this, shard)));
+        IntStream.rangeClosed(1, nodeCount).forEach(id -> nodes.add(new Node(this, id)));
+        scheduler.after(0, () -> nodes.forEach(Node::start));
     }
 
     /** Before anything has run: starts a shard from a backup's files, and a state that may differ from the backup's. */
     public void restore(ShardId shard, Disk backup, byte[] state) {
-        nodes.forEach(Node::crash);
-        group(shard).seed(backup, state);
-        nodes.forEach(Node::start);
+        definition = define(spec(), nodes.size(), new ClusterDefinition.Origin("old", "snapshot"));
+        group(shard).members().forEach(member -> member.disk().seed(backup, state));
     }
 
     public void serveNodeRequests(NodeService with) {
@@ -66,8 +59,16 @@ public final class World {
         return scheduler;
     }
 
+    public static Roster founding(ClusterSpec spec, int nodeCount) {
+        return Roster.founding(define(spec, nodeCount, null));
+    }
+
+    ClusterDefinition definition() {
+        return definition;
+    }
+
     public ClusterSpec spec() {
-        return spec;
+        return definition.spec();
     }
 
     public Network network() {
@@ -78,6 +79,10 @@ public final class World {
         return nodes;
     }
 
+    public Node node(int id) {
+        return nodes.get(id - 1);
+    }
+
     public Collection<Group> groups() {
         return groups.values();
     }
@@ -86,43 +91,54 @@ public final class World {
         return groups.get(shard);
     }
 
+    /** The newest roster that any running node has. */
+    public Roster roster() {
+        return nodes.stream()
+                .flatMap(node -> node.program().stream())
+                .map(program -> program.roster().current())
+                .max(Comparator.comparingLong(Roster::version))
+                .orElseGet(() -> Roster.founding(definition));
+    }
+
     /** How clients reach the cluster. */
     public Shards outside() {
-        return new Caller(this, Network.OUTSIDE, task -> scheduler.after(0, task), _ -> {});
+        return new Caller(this);
     }
 
     /** What a right wall clock shows. */
     public long wallClockMs() {
-        return spec.createdAtMs() + scheduler.nowMs() + skippedMs;
+        return spec().createdAtMs() + elapsedMs();
     }
 
-    /** Moves all wall clocks on at once, so that days pass without their hundreds of thousands of ticks. */
+    /**
+     * Moves all clocks on at once, the monotonic ones too, as if every machine had been suspended. So days pass without their
+     * hundreds of thousands of ticks.
+     */
     public void skipWallClocks(long byMs) {
+        // Hours of a wrong time server would slew the cluster time, as they should, so its fault ends first.
+        if (nodes.stream().allMatch(node -> node.skewMs() != 0)) {
+            nodes.forEach(node -> node.skewClock(0));
+        }
         skippedMs += byMs;
     }
 
-    Replica open(ReplicaContext context, Checkpoint checkpoint) {
-        return replicas.open(context, checkpoint);
+    long elapsedMs() {
+        return scheduler.nowMs() + skippedMs;
     }
 
-    OptionalLong trustedNowMs(Group group, Node node) {
-        int agreeing = 0;
-        for (Member member : group.members()) {
-            agreeing += Math.abs(member.node().skewMs() - node.skewMs()) <= CLOCK_TOLERANCE_MS ? 1 : 0;
-        }
-        return agreeing > group.members().size() / 2
-                ? OptionalLong.of(wallClockMs() + node.skewMs())
-                : OptionalLong.empty();
+    Replica.Factory replicas() {
+        return replicas;
     }
 
-    CompletableFuture<?> serve(int id, Request<?> request) {
-        Node node = nodes.get(id - 1);
-        if (!node.up()) {
-            return Caller.absent();
-        }
-        SimulatedLoop worker = new SimulatedLoop(scheduler, node, "its service");
-        return worker.background(() -> service.answer(id, request))
-                .thenCompose(answer -> answer)
-                .whenComplete((_, failure) -> Optional.ofNullable(failure).ifPresent(worker::expectRefusal));
+    NodeService service() {
+        return service;
+    }
+
+    private static ClusterDefinition define(ClusterSpec spec, int nodeCount, ClusterDefinition.Origin origin) {
+        List<clickledger.cluster.config.Member> founders = IntStream.rangeClosed(1, nodeCount)
+                .mapToObj(id -> new clickledger.cluster.config.Member(id, "node" + id + ":1", "", "zone" + id))
+                .toList();
+        return new ClusterDefinition(
+                spec, nodeCount < 5 ? 3 : 5, founders, new byte[32], false, new TreeMap<>(), origin);
     }
 }

@@ -69,9 +69,9 @@ interface DraftFile extends Closeable {
         }
     }
 
-    /** Goes round the page cache. For the thread that opens it alone, which gives it a piece at a time. */
+    /** Goes round the page cache. For one thread at a time, which gives it a piece at a time. */
     final class Uncached implements DraftFile {
-        private final Arena arena = Arena.ofConfined();
+        private final Arena arena = Arena.ofShared();
         private final DirectFile file;
 
         Uncached(Path path) throws IOException {

@@ -1,0 +1,189 @@
+package clickledger.cluster.group;
+
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.core.replica.Refusal;
+import clickledger.raft.Follower;
+import clickledger.raft.Leader;
+import clickledger.raft.Log;
+import clickledger.raft.MemberId;
+import clickledger.raft.Payload;
+import clickledger.raft.Raft;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a member can do or know only while it leads. It runs on the node's loop. */
+public final class Leadership {
+    /** A follower that lacks more would hold up proposals for too long while it takes over. */
+    private static final long MAX_SUCCESSOR_LAG_BYTES = 16 << 20;
+
+    private final Raft raft;
+    private final NodeLoop loop;
+    private final Consumer<Runnable> steps;
+
+    /** By node, since a node has one incarnation at a time. */
+    private final Map<Integer, Heard> heard = new HashMap<>();
+
+    /** These wait while the lead is being passed on. If that fails they are appended after all, in their order. */
+    private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+
+    private final ArrayDeque<CompletableFuture<Long>> reads = new ArrayDeque<>();
+    private @Nullable Leader leader;
+    private boolean ended;
+
+    private record Heard(MemberId member, Fitness fitness, long sinceMs) {}
+
+    private record Proposal(Payload payload, Runnable onRefused) {}
+
+    Leadership(Raft raft, NodeLoop loop, Consumer<Runnable> steps) {
+        this.raft = raft;
+        this.loop = loop;
+        this.steps = steps;
+    }
+
+    public static Refusal notLeader() {
+        return new Refusal(Refusal.Code.NOT_LEADER, "this replica does not lead");
+    }
+
+    /** Whether it has won an election, though it may not have committed anything yet. */
+    public boolean isElected() {
+        return leader != null;
+    }
+
+    public boolean isTransferring() {
+        return leader != null && leader.isTransferring();
+    }
+
+    /** Appends a command if this member still leads in that term. {@code onRefused} hears if it certainly was not stored, and must not call back. */
+    public void propose(long term, Payload payload, Runnable onRefused) {
+        if (leadsIn(term)) {
+            steps.accept(() -> proposals.add(new Proposal(payload, onRefused)));
+        } else {
+            onRefused.run();
+        }
+    }
+
+    /** Gives an index that covers all that was committed before the call, or fails with {@code NOT_LEADER}. */
+    public CompletableFuture<Long> readIndex(long term) {
+        if (!leadsIn(term)) {
+            return CompletableFuture.failedFuture(notLeader());
+        }
+        CompletableFuture<Long> read = new CompletableFuture<>();
+        reads.add(read);
+        // Completed in a task of its own, since whoever waits for it may call the core.
+        withLeader(current -> current.read(index -> {
+            CompletableFuture<Long> confirmed = reads.removeFirst();
+            loop.execute(() -> confirmed.complete(index));
+        }));
+        return read;
+    }
+
+    public void transfer(MemberId successor) {
+        withLeader(current -> current.transfer(successor));
+    }
+
+    /** The voters that have been fit to lead for at least {@code fitForMs}, the most up to date first. */
+    public List<MemberId> successors(long fitForMs) {
+        Log log = raft.log();
+        return followers()
+                .filter(follower ->
+                        follower.isAnswering() && log.voters().current().contains(follower.id()))
+                .filter(follower -> follower.matchIndex() >= log.baseIndex()
+                        && log.bytesBetween(follower.matchIndex(), log.lastIndex()) <= MAX_SUCCESSOR_LAG_BYTES)
+                .filter(follower -> lastHeard(follower.id())
+                        .filter(last -> last.fitness().fitToLead() && loop.elapsedMs() - last.sinceMs() >= fitForMs)
+                        .isPresent())
+                .sorted(Comparator.comparingLong(Follower::matchIndex).reversed())
+                .map(Follower::id)
+                .toList();
+    }
+
+    /** Whether the voters that have room on their disks are too few to commit. */
+    public boolean quorumLacksRoom(boolean ownDiskLow) {
+        return !raft.log()
+                .voters()
+                .isQuorum(voter -> voter.equals(raft.self())
+                        ? !ownDiskLow
+                        : lastHeard(voter)
+                                .filter(last -> last.fitness().diskLow())
+                                .isEmpty());
+    }
+
+    /** Whether a follower that may be back soon still needs the entry at {@code index}. */
+    public boolean isAwaited(long index) {
+        return followers().anyMatch(follower -> follower.matchIndex() < index);
+    }
+
+    Stream<Follower> followers() {
+        return leader == null ? Stream.empty() : leader.followers().stream();
+    }
+
+    void withLeader(Consumer<Leader> call) {
+        Leader current = leader;
+        if (current != null) {
+            steps.accept(() -> call.accept(current));
+        }
+    }
+
+    /** The last entry that all the followers that answer have, or {@code Long.MAX_VALUE} if there are none. */
+    long sentToAllIndex() {
+        long index = Long.MAX_VALUE;
+        if (leader != null) {
+            for (Follower follower : leader.followers()) {
+                index = follower.isAnswering() ? Math.min(index, follower.matchIndex()) : index;
+            }
+        }
+        return index;
+    }
+
+    void heard(MemberId member, Fitness fitness) {
+        Heard known = heard.get(member.node());
+        boolean same = known != null
+                && known.member().equals(member)
+                && known.fitness().fitToLead() == fitness.fitToLead();
+        heard.put(
+                member.node(), new Heard(member, fitness, known != null && same ? known.sinceMs() : loop.elapsedMs()));
+    }
+
+    /** Follows each call of the core. */
+    void settle() {
+        Leader current = ended ? null : raft.leader();
+        if (!Objects.equals(current, leader)) {
+            leader = current;
+            // What a member said before this term says little about it now.
+            heard.clear();
+            proposals.forEach(proposal -> proposal.onRefused().run());
+            proposals.clear();
+            reads.forEach(read -> loop.execute(() -> read.completeExceptionally(notLeader())));
+            reads.clear();
+        }
+        while (current != null && !proposals.isEmpty() && !current.isTransferring()) {
+            Proposal next = proposals.removeFirst();
+            if (!current.propose(next.payload())) {
+                next.onRefused().run();
+            }
+        }
+    }
+
+    void end() {
+        ended = true;
+        settle();
+    }
+
+    private boolean leadsIn(long term) {
+        return leader != null && leader.isReady() && leader.term() == term;
+    }
+
+    private Optional<Heard> lastHeard(MemberId member) {
+        return Optional.ofNullable(heard.get(member.node()))
+                .filter(last -> last.member().equals(member));
+    }
+}

@@ -1,0 +1,17 @@
+package clickledger.cluster.group;
+
+import clickledger.cluster.log.Mark;
+import clickledger.core.replica.ShardId;
+import clickledger.raft.Message;
+
+/**
+ * A Raft message between two members of a shard's group, and how its sender is doing.
+ *
+ * @param from the sender's incarnation; the connection says which node it is on
+ * @param to the addressee's incarnation. No other reads the letter.
+ */
+record Letter(ShardId shard, long from, long to, Mark mark, Fitness fitness, Message message) {
+    Letter with(Message other) {
+        return new Letter(shard, from, to, mark, fitness, other);
+    }
+}

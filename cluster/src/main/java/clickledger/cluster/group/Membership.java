@@ -1,0 +1,172 @@
+package clickledger.cluster.group;
+
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.net.Transport;
+import clickledger.core.io.Format;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.raft.MemberId;
+import clickledger.raft.Voters;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A leader's decisions on who votes, each behind a read barrier. A replica that is wanted first learns the log. Once it has
+ * caught up it is added, or swapped for its node's earlier incarnation, in one joint change. It runs on the node's loop.
+ */
+public final class Membership {
+    /** For how long a node stays invited after the last {@link PlaceReplicas} that named it. */
+    public static final long INVITATION_MS = 30_000;
+
+    /** For how long a learner gets entries after it last applied. */
+    private static final long LEARNING_MS = 10_000;
+
+    private final RaftMember member;
+    private final Leadership leadership;
+    private final NodeLoop loop;
+    private final Transport transport;
+    private final Map<Integer, Learner> learners = new TreeMap<>();
+    private List<Integer> invited = List.of();
+    private long invitedMs;
+
+    /** Sent to the leader, again and again, by a replica that doesn't serve yet, doesn't vote, or hears from no leader. */
+    @Format("voters.apply")
+    public record Apply(MemberId member) implements Request<Ruling> {}
+
+    /** The commit index covers all that was committed before the replica applied. */
+    @Format("voters.ruling")
+    public record Ruling(Standing standing, long commitIndex) {}
+
+    /** Where a replica stands. It is a voter only once the change that admits it is complete. */
+    public enum Standing {
+        VOTER,
+        PENDING,
+        UNWANTED
+    }
+
+    /** Tells a node to start a replica of the shard, which then applies to the leader. */
+    @Format("voters.invite")
+    public record Invite(ShardId shard) implements Request<Done> {}
+
+    /** It has caught up if it holds what was committed when it last applied. */
+    private record Learner(MemberId id, long commitIndex, long appliedMs) {}
+
+    public Membership(RaftMember member, NodeLoop loop, Transport transport) {
+        this.member = member;
+        this.loop = loop;
+        this.transport = transport;
+        leadership = member.leadership();
+    }
+
+    public CompletableFuture<Ruling> judge(Apply apply) {
+        return asLeader(() -> new Ruling(standing(apply.member()), member.log().commitIndex()));
+    }
+
+    public CompletableFuture<PlaceReplicas.Placed> step(PlaceReplicas place) {
+        return asLeader(() -> place(place.nodes()));
+    }
+
+    /** Stops sending entries to learners that vote by now, or have stopped applying. */
+    public void dropIdleLearners() {
+        if (learners.values()
+                .removeIf(learner -> member.log().voters().contains(learner.id())
+                        || loop.elapsedMs() - learner.appliedMs() > LEARNING_MS)) {
+            teach();
+        }
+    }
+
+    private <T> CompletableFuture<T> asLeader(Supplier<T> decision) {
+        long term = member.status().term();
+        return leadership.readIndex(term).thenApply(_ -> {
+            if (!member.status().leadsIn(term)) {
+                throw Leadership.notLeader();
+            }
+            return decision.get();
+        });
+    }
+
+    private Standing standing(MemberId applicant) {
+        Voters voters = member.log().voters();
+        boolean settled = member.log().hasSettledVoters();
+        if (voters.contains(applicant)) {
+            return settled ? Standing.VOTER : Standing.PENDING;
+        }
+        int node = applicant.node();
+        boolean isInvited = invited.contains(node) && loop.elapsedMs() - invitedMs < INVITATION_MS;
+        if (!isInvited && !RaftMember.nodesOf(voters).contains(node)) {
+            return settled ? Standing.UNWANTED : Standing.PENDING;
+        }
+        if (node == member.self().node()) {
+            // A late word from this node's earlier incarnation.
+            return Standing.PENDING;
+        }
+        Learner before = learners.put(node, new Learner(applicant, member.log().commitIndex(), loop.elapsedMs()));
+        teach();
+        if (before != null
+                && before.id().equals(applicant)
+                && leadership
+                        .followers()
+                        .anyMatch(follower ->
+                                follower.id().equals(applicant) && follower.matchIndex() >= before.commitIndex())) {
+            change(Stream.concat(without(voters, node).stream(), Stream.of(applicant))
+                    .toList());
+        }
+        return Standing.PENDING;
+    }
+
+    private PlaceReplicas.Placed place(List<Integer> wanted) {
+        if (wanted.isEmpty()) {
+            throw new Refusal(Refusal.Code.INVALID, member.shard() + " needs at least one replica");
+        }
+        List<Integer> nodes = RaftMember.nodesOf(member.log().voters());
+        invited = wanted.stream().filter(node -> !nodes.contains(node)).toList();
+        invitedMs = loop.elapsedMs();
+        invited.forEach(node -> transport.send(node, new Invite(member.shard())));
+        List<Integer> surplus =
+                nodes.stream().filter(node -> !wanted.contains(node)).toList();
+        boolean grown = invited.isEmpty() && member.log().hasSettledVoters();
+        if (grown && !surplus.isEmpty()) {
+            removeOne(surplus);
+        }
+        return new PlaceReplicas.Placed(grown && surplus.isEmpty(), nodes);
+    }
+
+    /** Takes a voter that is down first. The leader goes last, after passing its lead on. */
+    private void removeOne(List<Integer> surplus) {
+        Voters voters = member.log().voters();
+        voters.current().stream()
+                .filter(voter -> surplus.contains(voter.node()) && !voter.equals(member.self()))
+                .min(Comparator.comparing(this::answers))
+                .ifPresentOrElse(
+                        voter -> change(without(voters, voter.node())),
+                        () -> leadership.successors(0).stream().findFirst().ifPresent(leadership::transfer));
+    }
+
+    /** It makes no change that would leave too few voters that answer. */
+    private void change(List<MemberId> next) {
+        if (Voters.of(next).isQuorum(this::answers)) {
+            leadership.withLeader(leader -> leader.changeVoters(next));
+        }
+    }
+
+    private void teach() {
+        leadership.withLeader(leader ->
+                leader.setLearners(learners.values().stream().map(Learner::id).toList()));
+    }
+
+    private boolean answers(MemberId voter) {
+        return voter.equals(member.self())
+                || leadership.followers().anyMatch(follower -> follower.id().equals(voter) && follower.isAnswering());
+    }
+
+    private static List<MemberId> without(Voters voters, int node) {
+        return voters.current().stream().filter(voter -> voter.node() != node).toList();
+    }
+}

@@ -1,0 +1,343 @@
+package clickledger.cluster.group;
+
+import clickledger.cluster.log.LogPayload;
+import clickledger.cluster.log.RaftLog;
+import clickledger.cluster.machine.Machine;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
+import clickledger.raft.Effects;
+import clickledger.raft.Entry;
+import clickledger.raft.Leader;
+import clickledger.raft.Log;
+import clickledger.raft.MemberId;
+import clickledger.raft.Message;
+import clickledger.raft.Raft;
+import clickledger.raft.Tuning;
+import clickledger.raft.Voters;
+import clickledger.raft.Write;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's part in its shard's Raft group: the core, joined to its log, the network and the replica. It lives as long
+ * as its log is open, so it goes on voting and storing entries while the replica restarts or copies a checkpoint. It runs on
+ * the node's loop, except where a method says otherwise.
+ */
+public final class RaftMember {
+    public static final int MAX_ENTRY_BYTES = 16 << 20;
+
+    /** In ticks of 20 ms: followers stand after 320 ms of silence, 40 ms apart, and a leader gives up after 600 ms. */
+    private static final Tuning TUNING = new Tuning(16, 2, 12, 30, 10, 1 << 20, 32 << 20);
+
+    private static final long MAX_CACHED_BYTES = 64 << 20;
+    private static final int MAX_DEFERRED_APPENDS = 1024;
+
+    private final ShardId shard;
+    private final RaftLog disk;
+    private final Machine machine;
+    private final RaftNetwork network;
+    private final Sender sender;
+    private final Raft raft;
+    private final Leadership leadership;
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+    /** Appends that wait for the replica to apply its backlog, so that a slow majority slows the leader. */
+    private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+
+    private volatile Status status;
+    private @Nullable StateMachine stateMachine;
+    private Fitness fitness = new Fitness(false, false);
+    private long maxBacklogBytes = Long.MAX_VALUE;
+    private long fedIndex = -1;
+    private long releasedIndex;
+    private long trimmedAwayIndex = -1;
+    private long unsyncedBytes;
+    private long leaderHeardMs;
+
+    /** For how long it leaves a new group's first election to the founder that should lead. */
+    private int courtesyTicks;
+
+    private boolean stopped;
+
+    /**
+     * What other threads may know of a member.
+     *
+     * @param leading whether it leads and has committed an entry of this term
+     */
+    public record Status(long term, boolean leading, Voters voters) {
+        public boolean leadsIn(long ofTerm) {
+            return leading && term == ofTerm;
+        }
+
+        public List<Integer> voterNodes() {
+            return nodesOf(voters);
+        }
+    }
+
+    public RaftMember(ShardId shard, RaftLog disk, Machine machine, RaftNetwork network) {
+        this.shard = shard;
+        this.disk = disk;
+        this.machine = machine;
+        this.network = network;
+        sender = new Sender(machine.loop(), network, this::unreadable);
+        raft = new Raft(disk.self(), disk.takeStored(), TUNING, new Wiring());
+        leadership = new Leadership(raft, machine.loop(), this::step);
+        status = new Status(raft.term(), false, raft.log().voters());
+        releasedIndex = raft.log().lastIndex();
+        leaderHeardMs = machine.loop().elapsedMs();
+        courtesyTicks = raft.log().voters().current().indexOf(raft.self()) > 0 ? TUNING.quorumTicks() : 0;
+        disk.start(this::synced, this::fail);
+        network.join(this);
+    }
+
+    public ShardId shard() {
+        return shard;
+    }
+
+    public MemberId self() {
+        return raft.self();
+    }
+
+    /** For any thread. */
+    public Status status() {
+        return status;
+    }
+
+    public Log log() {
+        return raft.log();
+    }
+
+    public RaftLog disk() {
+        return disk;
+    }
+
+    public Leadership leadership() {
+        return leadership;
+    }
+
+    /** Completes with the reason why the log must be closed and opened again. The member does nothing more. */
+    public CompletableFuture<Throwable> failure() {
+        return failure;
+    }
+
+    public long leaderSilenceMs() {
+        return raft.leader() == null ? machine.loop().elapsedMs() - leaderHeardMs : 0;
+    }
+
+    /** The weight of the committed entries that the replica has yet to apply. */
+    public long backlogBytes() {
+        return log().bytesBetween(stateMachine == null ? fedIndex : stateMachine.appliedIndex(), log().commitIndex());
+    }
+
+    /** The oldest checkpoint from which the replica could follow the log; -1 if it needs none. */
+    public long neededCheckpointIndex() {
+        return trimmedAwayIndex > log().commitIndex() ? trimmedAwayIndex : log().baseIndex();
+    }
+
+    public void setFitness(Fitness now, long backlogLimitBytes) {
+        fitness = now;
+        maxBacklogBytes = backlogLimitBytes;
+    }
+
+    public void restore(Base checkpoint) {
+        step(() -> raft.restore(checkpoint));
+    }
+
+    /** Starts to feed a replica that stands at a checkpoint which {@link #restore} has been given. */
+    public void attach(StateMachine replica) {
+        stateMachine = replica;
+        fedIndex = replica.appliedIndex();
+        step(replica::wake);
+    }
+
+    /** It also stops leading: a replica that starts again must find all its earlier proposals decided. */
+    public void detach() {
+        stateMachine = null;
+        if (raft.leader() != null) {
+            step(raft::stepDown);
+        }
+    }
+
+    /** Trims the log up to a durable checkpoint at most, and keeps about {@code keepBytes} for slow followers. */
+    public void trim(long checkpointIndex, long keepBytes) {
+        OptionalLong point = disk.trimPoint(Math.min(checkpointIndex, log().commitIndex()));
+        while (point.isPresent()
+                && point.getAsLong() > log().baseIndex()
+                && log().bytesBetween(point.getAsLong(), log().lastIndex()) < keepBytes) {
+            point = disk.trimPoint(point.getAsLong() - 1);
+        }
+        long index = point.orElse(-1);
+        if (index > log().baseIndex()) {
+            step(() -> {
+                disk.trim(log().baseAt(index));
+                raft.trim(index);
+            });
+        }
+    }
+
+    public void fail(Throwable cause) {
+        if (!stopped) {
+            stop();
+            failure.complete(cause);
+        }
+    }
+
+    public CompletableFuture<Done> close() {
+        stop();
+        return disk.close();
+    }
+
+    static List<Integer> nodesOf(Voters voters) {
+        return voters.all().stream().map(MemberId::node).distinct().sorted().toList();
+    }
+
+    void tick(boolean heartbeat) {
+        while (!deferred.isEmpty() && backlogBytes() <= maxBacklogBytes) {
+            step(deferred.removeFirst());
+        }
+        if (raft.term() == 0 && courtesyTicks-- > 0) {
+            return;
+        }
+        step(() -> {
+            raft.tick();
+            Leader leader = raft.leader();
+            if (leader != null && unsyncedBytes > 2 * MAX_CACHED_BYTES) {
+                // The followers commit without this disk, so nothing else bounds what waits for it.
+                raft.stepDown();
+            } else if (leader != null && heartbeat) {
+                leader.heartbeat();
+            }
+        });
+    }
+
+    void receive(int fromNode, Letter letter) {
+        if (letter.to() != self().incarnation() || !disk.isVouchedForBy(fromNode)) {
+            return;
+        }
+        MemberId from = new MemberId(fromNode, letter.from());
+        Message message = letter.message();
+        disk.heard(from, letter.mark());
+        leadership.heard(from, letter.fitness());
+        if (message instanceof Message.Heartbeat heartbeat && heartbeat.term() >= raft.term()) {
+            if (heartbeat.commitIndex() > log().lastIndex()) {
+                disk.disown("it told " + from + " that it had entry " + heartbeat.commitIndex()
+                        + ", but its log ends at " + log().lastIndex());
+                return;
+            }
+            leaderHeardMs = machine.loop().elapsedMs();
+        }
+        Runnable receipt = () -> raft.receive(from, message);
+        if (!(message instanceof Message.Append) || (deferred.isEmpty() && backlogBytes() <= maxBacklogBytes)) {
+            step(receipt);
+        } else if (deferred.size() < MAX_DEFERRED_APPENDS) {
+            deferred.add(receipt);
+        }
+    }
+
+    /** Every call of the core goes through here, so that its results are passed on and its failure stops the member. */
+    private void step(Runnable call) {
+        if (stopped) {
+            return;
+        }
+        try {
+            call.run();
+            leadership.settle();
+            feed();
+            release();
+        } catch (RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    private void feed() {
+        boolean changed = false;
+        if (stateMachine != null) {
+            for (; fedIndex < log().commitIndex(); changed = true) {
+                fedIndex++;
+                stateMachine.committed(fedIndex, log().entry(fedIndex));
+            }
+        }
+        Leader leader = raft.leader();
+        Status now = new Status(raft.term(), leader != null && leader.isReady(), log().voters());
+        if (!now.equals(status)) {
+            status = now;
+            changed = true;
+        }
+        if (changed && stateMachine != null) {
+            stateMachine.wake();
+        }
+    }
+
+    /** An entry stays in memory until the replica and the followers that answer have it, so a healthy group never reads its log. */
+    private void release() {
+        long neededAfter =
+                Math.min(stateMachine == null ? fedIndex : stateMachine.appliedIndex(), leadership.sentToAllIndex());
+        releasedIndex = Math.max(releasedIndex, log().baseIndex());
+        while (releasedIndex < log().lastIndex()
+                && (releasedIndex < neededAfter
+                        || log().bytesBetween(releasedIndex, log().lastIndex()) > MAX_CACHED_BYTES)) {
+            if (log().entry(++releasedIndex) instanceof Entry.Command(long _, LogPayload payload)) {
+                payload.release();
+            }
+        }
+    }
+
+    private void synced(long writes) {
+        unsyncedBytes = 0;
+        step(() -> raft.synced(writes));
+    }
+
+    private void unreadable(Message.Append append) {
+        if (append.previousIndex() >= log().baseIndex()) {
+            fail(new IOException("the log is unreadable after entry " + append.previousIndex()));
+        }
+    }
+
+    private void stop() {
+        stopped = true;
+        deferred.clear();
+        network.leave(this);
+        leadership.end();
+        status = new Status(status.term(), false, status.voters());
+    }
+
+    private final class Wiring implements Effects {
+        @Override
+        public void send(MemberId to, Message message) {
+            if (disk.isVouchedForBy(to.node())) {
+                sender.send(
+                        to.node(),
+                        new Letter(shard, self().incarnation(), to.incarnation(), disk.mark(), fitness, message));
+            }
+        }
+
+        @Override
+        public void write(Write write) {
+            if (write instanceof Write.Entries entries) {
+                releasedIndex = Math.min(releasedIndex, entries.firstIndex() - 1);
+                unsyncedBytes += log().bytesBetween(entries.firstIndex() - 1, log().lastIndex());
+            } else if (write instanceof Write.Reset(Base base)) {
+                releasedIndex = base.index();
+            }
+            disk.write(write);
+        }
+
+        @Override
+        public void fetchCheckpoint(long index) {
+            trimmedAwayIndex = index;
+            if (stateMachine != null) {
+                stateMachine.needsCheckpoint();
+            }
+        }
+
+        @Override
+        public int random(int bound) {
+            return machine.random().nextInt(bound);
+        }
+    }
+}

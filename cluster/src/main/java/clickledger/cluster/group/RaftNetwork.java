@@ -1,0 +1,105 @@
+package clickledger.cluster.group;
+
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.net.Transport;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.ShardId;
+import clickledger.raft.Message;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Drives a node's Raft members, on its loop. They tick together, and what one turn of the loop produces leaves as one message
+ * to each other node. So heartbeats cost by the node, not by the shard.
+ */
+public final class RaftNetwork {
+    static final long TICK_MS = 20;
+    private static final int HEARTBEAT_TICKS = 5;
+
+    /** More than this leaves in several messages. */
+    private static final long MESSAGE_BYTES = 4 << 20;
+
+    private final NodeLoop loop;
+    private final Transport transport;
+    private final Map<ShardId, RaftMember> members = new LinkedHashMap<>();
+    private final Map<Route, Pending> pending = new LinkedHashMap<>();
+    private long ticks;
+    private boolean closed;
+
+    private record Route(int node, boolean urgent) {}
+
+    private static final class Pending {
+        final List<Letter> letters = new ArrayList<>();
+        long sizeBytes;
+    }
+
+    public RaftNetwork(NodeLoop loop, Transport transport) {
+        this.loop = loop;
+        this.transport = transport;
+        transport.serve(Letters.class, (from, letters) -> {
+            List<Letter> unpacked = letters.unpack();
+            loop.execute(() -> deliver(from, unpacked));
+            return CompletableFuture.completedFuture(Done.DONE);
+        });
+        loop.execute(this::tick);
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    void join(RaftMember member) {
+        members.put(member.shard(), member);
+    }
+
+    void leave(RaftMember member) {
+        members.remove(member.shard(), member);
+    }
+
+    /** Entries take the lane for data, so that they never hold up a vote or a heartbeat. */
+    void send(int node, Letter letter, long payloadBytes) {
+        if (pending.isEmpty()) {
+            loop.execute(this::flush);
+        }
+        Route route = new Route(node, !(letter.message() instanceof Message.Append));
+        Pending waiting = pending.computeIfAbsent(route, _ -> new Pending());
+        waiting.letters.add(letter);
+        waiting.sizeBytes += payloadBytes;
+        if (waiting.sizeBytes >= MESSAGE_BYTES) {
+            post(route, waiting);
+            pending.remove(route);
+        }
+    }
+
+    private void flush() {
+        pending.forEach(this::post);
+        pending.clear();
+    }
+
+    private void post(Route route, Pending waiting) {
+        transport.send(route.node(), Letters.pack(route.urgent(), waiting.letters));
+    }
+
+    private void deliver(int fromNode, List<Letter> letters) {
+        for (Letter letter : letters) {
+            RaftMember member = members.get(letter.shard());
+            if (member != null) {
+                member.receive(fromNode, letter);
+            }
+        }
+        flush();
+    }
+
+    /** A pause of the process costs one tick, however long it was, so it starts no election by itself. */
+    private void tick() {
+        if (!closed) {
+            loop.schedule(TICK_MS, this::tick);
+            boolean heartbeat = ++ticks % HEARTBEAT_TICKS == 0;
+            List.copyOf(members.values()).forEach(member -> member.tick(heartbeat));
+            flush();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package clickledger.cluster.host;
+
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.UnreadableException;
+import clickledger.core.io.FileRef;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+
+/** Reads a replica's files through, a piece at a time, and compares them with their checksums. It runs on the node's loop. */
+record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
+    private static final int PIECE_BYTES = 4 << 20;
+
+    /** What a read counts for at least, so that many small files are paced too. */
+    private static final int SMALLEST_READ_BYTES = 64 << 10;
+
+    /** It fails if the pace does, or on an error that may pass. */
+    CompletableFuture<Boolean> isIntact(FileRef file) {
+        Reading reading = new Reading(file);
+        return Steps.repeat(
+                        () -> !reading.ended,
+                        () -> loop.blocking(reading::readPiece).thenCompose(pace::apply))
+                .thenApply(_ -> reading.intact);
+    }
+
+    private final class Reading {
+        private final FileRef file;
+        private final CRC32C crc = new CRC32C();
+        private long offset;
+        boolean ended;
+        boolean intact;
+
+        Reading(FileRef file) {
+            this.file = file;
+        }
+
+        int readPiece() throws IOException {
+            int length = (int) Math.min(PIECE_BYTES, file.sizeBytes() - offset);
+            ended = true;
+            if (!folder.hasSizeOf(file)) {
+                return 0;
+            }
+            try {
+                folder.disk().checksum(folder.pathOf(file.name()), offset, length, crc);
+                offset += length;
+                ended = offset == file.sizeBytes();
+                intact = ended && (int) crc.getValue() == file.crc32c();
+            } catch (UnreadableException | NoSuchFileException _) {
+                intact = false;
+            }
+            return Math.max(length, SMALLEST_READ_BYTES);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package clickledger.cluster.host;
+
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.group.Fitness;
+import clickledger.cluster.group.Leadership;
+import clickledger.cluster.group.Membership;
+import clickledger.cluster.group.RaftMember;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.ShardId;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The regular checks on a member and its replica: does it vote, may it serve, should it lead, can its log be trimmed. They run
+ * on the node's loop.
+ */
+final class MemberWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberWatch.class);
+    private static final long SECOND_MS = 1000;
+    private static final long LEADER_SILENCE_MS = 3000;
+
+    /** A log in which a write has waited this long is on a stalled disk. */
+    private static final long STALL_MS = 500;
+
+    private static final long UNFIT_AFTER_STALL_MS = 10_000;
+    private static final long MAX_FIT_BACKLOG_BYTES = 16 << 20;
+    private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+    /** While a replica opens and replays, its log must keep up with the leader's, or it would have to start over. */
+    private static final long MAX_OPENING_BACKLOG_BYTES = 2L << 30;
+
+    /** Kept behind the checkpoint, since catching up by files makes a replica load all its state again. */
+    private static final long KEEP_LOG_BYTES = 32 << 20;
+
+    final RaftMember member;
+    final Membership membership;
+
+    private final HostServices services;
+    private final ReplicaKeeper keeper;
+    private final Leadership leadership;
+    private final LeaderSpread spread;
+    private CompletableFuture<?> application = Steps.done();
+
+    /** A leader's word that this member votes, with what was committed by then. */
+    private @Nullable Admission admission;
+
+    private long stalledMs;
+    private long nextTrimMs;
+
+    private record Admission(long commitIndex, long atMs) {}
+
+    MemberWatch(HostServices services, ReplicaKeeper keeper, RaftMember member, LeaderSpread spread) {
+        this.services = services;
+        this.keeper = keeper;
+        this.member = member;
+        this.spread = spread;
+        leadership = member.leadership();
+        membership = new Membership(member, services.loop(), services.transport());
+        stalledMs = services.nowMs() - UNFIT_AFTER_STALL_MS;
+        nextTrimMs = services.nowMs();
+    }
+
+    void check(@Nullable ReplicaRun run) {
+        if (run != null && !run.hasCaughtUp()) {
+            checkCaughtUp(run);
+        }
+        checkStanding(run != null && run.hasCaughtUp());
+        checkLeading(run);
+        membership.dropIdleLearners();
+        if (services.nowMs() >= nextTrimMs) {
+            nextTrimMs = services.nowMs() + SECOND_MS;
+            trimLog(run);
+        }
+    }
+
+    /** It has caught up once it has applied what a leader had committed within the last second or so. */
+    private void checkCaughtUp(ReplicaRun run) {
+        Admission known = admission;
+        if (known != null && services.nowMs() - known.atMs() > 2 * SECOND_MS) {
+            admission = null;
+        } else if (run.isLeading() || (known != null && run.isOpen() && run.appliedIndex() >= known.commitIndex())) {
+            admission = null;
+            run.setCaughtUp();
+            var _ = services.identity().dropRetiredLog(keeper.shard).exceptionally(failure -> {
+                LOG.warn("{}: cannot delete its retired log: {}", keeper.shard, failure.toString());
+                return Done.DONE;
+            });
+        }
+    }
+
+    private void checkStanding(boolean serving) {
+        boolean inDoubt = !serving
+                || !member.log().voters().contains(member.self())
+                || member.leaderSilenceMs() > LEADER_SILENCE_MS;
+        if (inDoubt && !leadership.isElected() && application.isDone()) {
+            // A failure only means that there is no leader in reach, and the next check asks again.
+            application = services.shards()
+                    .callLeader(keeper.shard, new Membership.Apply(member.self()), SECOND_MS)
+                    .thenAcceptAsync(this::accept, services.loop());
+        }
+    }
+
+    private void accept(Membership.Ruling ruling) {
+        if (!member.equals(keeper.member())) {
+            return;
+        }
+        if (ruling.standing() == Membership.Standing.UNWANTED) {
+            keeper.unwanted();
+        } else if (ruling.standing() == Membership.Standing.VOTER && admission == null) {
+            admission = new Admission(ruling.commitIndex(), services.nowMs());
+        }
+    }
+
+    private void checkLeading(@Nullable ReplicaRun run) {
+        String flaw = flaw(run);
+        boolean diskLow = services.space().isLow();
+        member.setFitness(
+                new Fitness(flaw == null, diskLow),
+                run != null && run.hasCaughtUp() ? MAX_BACKLOG_BYTES : MAX_OPENING_BACKLOG_BYTES);
+        if (run != null) {
+            run.setLacksRoom(leadership.isElected() ? leadership.quorumLacksRoom(diskLow) : diskLow);
+        }
+        if (!leadership.isElected() || leadership.isTransferring()) {
+            return;
+        }
+        if (flaw == null) {
+            spread.betterLeader(keeper.shard, leadership).ifPresent(leadership::transfer);
+        } else {
+            spread.successor(keeper.shard, leadership).ifPresent(successor -> {
+                LOG.info("{} passes its lead to node {}: {}", keeper.shard, successor.node(), flaw);
+                leadership.transfer(successor);
+            });
+        }
+    }
+
+    /** Why another replica should lead, if there is one without a flaw. */
+    private @Nullable String flaw(@Nullable ReplicaRun run) {
+        if (member.disk().unsyncedForMs() >= STALL_MS) {
+            stalledMs = services.nowMs();
+        }
+        if (services.nowMs() - stalledMs < UNFIT_AFTER_STALL_MS) {
+            return "its disk has stalled";
+        }
+        if (spread.isLeaving()) {
+            return "its node is stopping";
+        }
+        if (services.space().isLow()) {
+            return "its disk is nearly full";
+        }
+        boolean stamps = keeper.shard.kind() != ShardId.Kind.LEDGER
+                && !services.config().spec().manualClock();
+        if (stamps
+                && services.peers().trustedNowMs(member.status().voterNodes()).isEmpty()) {
+            return "its clock is not within 2 s of a majority's";
+        }
+        boolean ready =
+                run != null && run.isOpen() && (run.isLeading() || member.backlogBytes() < MAX_FIT_BACKLOG_BYTES);
+        return ready ? null : "it is still catching up";
+    }
+
+    /** Only while the replica runs, since Recovery goes by where the log begins. */
+    private void trimLog(@Nullable ReplicaRun run) {
+        StoredCheckpoint checkpoint = keeper.folder.checkpoint();
+        if (run != null && checkpoint != null) {
+            long mostBytes =
+                    services.space().isLow() ? 0 : services.config().settings().get(Setting.LOG_KEEP);
+            member.trim(
+                    checkpoint.index(),
+                    leadership.isAwaited(checkpoint.index()) ? mostBytes : Math.min(mostBytes, KEEP_LOG_BYTES));
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package clickledger.cluster.host;
+
+import clickledger.core.replica.Done;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Loops over steps that finish later, in constant stack and memory. */
+final class Steps {
+    private Steps() {}
+
+    /** Takes one step after another while {@code more} holds, and ends at the first failure. */
+    static CompletableFuture<Done> repeat(BooleanSupplier more, Supplier<CompletableFuture<?>> step) {
+        CompletableFuture<Done> all = new CompletableFuture<>();
+        goOn(more, step, all);
+        return all;
+    }
+
+    /** Takes items off the queue until it is empty. A step may add more. */
+    static <T> CompletableFuture<Done> drain(Deque<T> queue, Function<T, CompletableFuture<?>> step) {
+        return repeat(() -> !queue.isEmpty(), () -> step.apply(queue.removeFirst()));
+    }
+
+    /** Runs {@code last} once the work has ended either way, and then gives the work's outcome. */
+    static <T> CompletableFuture<T> andFinally(CompletableFuture<T> work, Supplier<CompletableFuture<?>> last) {
+        return work.handle((_, _) -> last.get()).thenCompose(ending -> ending).thenCompose(_ -> work);
+    }
+
+    static CompletableFuture<Done> done() {
+        return CompletableFuture.completedFuture(Done.DONE);
+    }
+
+    private static void goOn(BooleanSupplier more, Supplier<CompletableFuture<?>> step, CompletableFuture<Done> all) {
+        try {
+            while (more.getAsBoolean()) {
+                CompletableFuture<?> next = step.get();
+                if (!next.isDone() || next.isCompletedExceptionally()) {
+                    var _ = next.whenComplete((_, failure) -> {
+                        if (failure == null) {
+                            goOn(more, step, all);
+                        } else {
+                            all.completeExceptionally(failure);
+                        }
+                    });
+                    return;
+                }
+            }
+            all.complete(Done.DONE);
+        } catch (RuntimeException e) {
+            all.completeExceptionally(e);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package clickledger.cluster.machine;
+
+import clickledger.core.io.DamagedFileException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.LoggerFactory;
+
+/** The real machine. The node's loop is one of the threads that serve its peers' sockets, and on a small machine the only one. */
+public final class LocalMachine implements Machine, AutoCloseable {
+    private final Disk data;
+    private final Disk config;
+    private final InstantSource wallClock;
+    private final RandomGenerator random = new SecureRandom();
+    private final Workers workers = Workers.create();
+    private final EventLoopGroup peerThreads;
+    private final NodeLoop loop;
+
+    public LocalMachine(Path dataDir, Path configDir, InstantSource wallClock) {
+        data = new LocalDisk(dataDir);
+        config = new LocalDisk(configDir);
+        this.wallClock = wallClock;
+        // Few, so that messages which arrive together are read in one wake-up.
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
+        peerThreads = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("peer", true), NioIoHandler.newFactory());
+        loop = new OnEventLoop(peerThreads.next(), workers.blocking());
+    }
+
+    @Override
+    public Disk data() {
+        return data;
+    }
+
+    @Override
+    public Disk config() {
+        return config;
+    }
+
+    @Override
+    public NodeLoop loop() {
+        return loop;
+    }
+
+    @Override
+    public ReplicaLoop newReplicaLoop(
+            String name, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage) {
+        return new ThreadLoop(name, workers, onFailure, onDamage);
+    }
+
+    @Override
+    public InstantSource wallClock() {
+        return wallClock;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    /** For traffic between nodes alone, so that a flood of clients' requests cannot delay a heartbeat. */
+    public EventLoopGroup peerThreads() {
+        return peerThreads;
+    }
+
+    /** For long computing. */
+    public Executor background() {
+        return workers.background();
+    }
+
+    @Override
+    public void close() {
+        peerThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        workers.close();
+    }
+
+    /** Once the machine is closed it drops every task, as a crash would. */
+    private record OnEventLoop(EventLoop thread, Executor pool) implements NodeLoop {
+        @Override
+        public void execute(Runnable task) {
+            unlessClosed(() -> thread.execute(task));
+        }
+
+        @Override
+        public void schedule(long delayMs, Runnable task) {
+            unlessClosed(() -> {
+                var _ = thread.schedule(task, delayMs, TimeUnit.MILLISECONDS).addListener(ran -> {
+                    if (!ran.isSuccess() && !ran.isCancelled()) {
+                        LoggerFactory.getLogger(LocalMachine.class)
+                                .error("a task on the node's loop failed", ran.cause());
+                    }
+                });
+            });
+        }
+
+        @Override
+        public long elapsedMs() {
+            return Elapsed.nowMs();
+        }
+
+        @Override
+        public <T> CompletableFuture<T> blocking(Callable<T> work) {
+            CompletableFuture<T> outcome = new CompletableFuture<>();
+            unlessClosed(() -> pool.execute(() -> {
+                try {
+                    T value = work.call();
+                    execute(() -> outcome.complete(value));
+                } catch (Throwable failure) {
+                    execute(() -> outcome.completeExceptionally(failure));
+                }
+            }));
+            return outcome;
+        }
+
+        private void unlessClosed(Runnable submit) {
+            try {
+                submit.run();
+            } catch (RejectedExecutionException e) {
+                if (!thread.isShuttingDown()) {
+                    throw e;
+                }
+            }
+        }
+    }
+}

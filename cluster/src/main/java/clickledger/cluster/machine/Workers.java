@@ -1,0 +1,44 @@
+package clickledger.cluster.machine;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The threads that a node's replicas share.
+ *
+ * @param background for long computing and writing
+ * @param queries for reads that a client waits for. They are many, so that each caller can have a few to itself.
+ * @param blocking for work that mostly waits for a disk; each user bounds its own share
+ */
+record Workers(ExecutorService background, ExecutorService queries, ExecutorService blocking) implements AutoCloseable {
+    static Workers create() {
+        int cores = Runtime.getRuntime().availableProcessors();
+        return new Workers(
+                bounded(named("background"), Math.max(4, cores), 65_536),
+                bounded(new LowPriorityThreads("query", 5), Math.max(24, cores), 4096),
+                Executors.newCachedThreadPool(named("blocking")));
+    }
+
+    /** Interrupts nothing, since an interrupt closes the file channels that other threads use. */
+    @Override
+    public void close() {
+        background.shutdown();
+        queries.shutdown();
+        blocking.shutdown();
+    }
+
+    private static ThreadFactory named(String name) {
+        return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+    }
+
+    private static ExecutorService bounded(ThreadFactory factory, int threads, int maxWaiting) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(maxWaiting), factory);
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

@@ -1,0 +1,38 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Random schedules of the consensus and identity layer. docs/internals/simulation.md says how to run more, or to follow one. */
+class ConsensusSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
+    private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 3000);
+
+    @Test
+    void everyScheduleKeepsOneHistory() {
+        List<ConsensusSchedule.Outcome> outcomes = Runs.all(
+                LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(),
+                seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
+                seed -> new ConsensusSchedule(seed).run());
+        System.out.printf(
+                "%,d schedules: %,d writes confirmed, %,d reads%n",
+                outcomes.size(),
+                outcomes.stream()
+                        .mapToLong(ConsensusSchedule.Outcome::confirmed)
+                        .sum(),
+                outcomes.stream().mapToLong(ConsensusSchedule.Outcome::reads).sum());
+        assertThat(outcomes).allMatch(outcome -> outcome.confirmed() > 0 && outcome.reads() > 0);
+    }
+
+    @Test
+    void aSeedAlwaysTakesTheSameCourse() {
+        for (long seed = 0; seed < 10; seed++) {
+            assertThat(new ConsensusSchedule(seed).run())
+                    .as("seed %d", seed)
+                    .isEqualTo(new ConsensusSchedule(seed).run());
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package clickledger.simulation;
+
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * What happens to disks. A node whose disk has been harmed is unsound until it serves again with nothing damaged, and no more
+ * nodes are unsound at a time than the product promises to survive.
+ */
+final class DiskFaults {
+
+    private final World world;
+    private final Scheduler scheduler;
+    private final int maxUnsound;
+    private final Consumer<Runnable> soon;
+    private final Map<Node, BooleanSupplier> unsound = new LinkedHashMap<>();
+
+    /** What is to be undone before the node is started for the last time. */
+    private final List<Runnable> undoings = new ArrayList<>();
+
+    private boolean healed;
+
+    DiskFaults(World world, int maxUnsound, Consumer<Runnable> soon) {
+        this.world = world;
+        this.maxUnsound = maxUnsound;
+        this.soon = soon;
+        scheduler = world.scheduler();
+    }
+
+    List<Consumer<Node>> all() {
+        return List.of(
+                this::empty,
+                this::replaceMachine,
+                this::putBackOldCopy,
+                this::mountLate,
+                this::mountAllLate,
+                this::flipBit,
+                this::failReads,
+                this::fill,
+                this::falter);
+    }
+
+    void heal() {
+        healed = true;
+        List.copyOf(undoings).forEach(this::undo);
+    }
+
+    /** Whether every harm has been mended. */
+    boolean isOver() {
+        unsound.entrySet()
+                .removeIf(harmed -> harmed.getKey().ready() && harmed.getValue().getAsBoolean());
+        return unsound.isEmpty();
+    }
+
+    private void empty(Node node) {
+        harm(node, () -> node.mount(node.newDisk(), node.configDisk()));
+    }
+
+    /** Before the founding, the nodes would disagree on its first disk for ever, and the cluster would have to be created anew. */
+    private void replaceMachine(Node node) {
+        if (world.groups().stream().anyMatch(Group::hasHadLeader)) {
+            harm(node, () -> node.mount(node.newDisk(), node.newDisk()));
+        }
+    }
+
+    /**
+     * Its marks stay as they are. A power cut could take them back too, by up to a second, and if the peers that know better lose power
+     * at that moment, nothing can tell that the disk is old.
+     */
+    private void putBackOldCopy(Node node) {
+        if (!unsound.containsKey(node)) {
+            SimulatedDisk old = node.dataDisk().copy();
+            soon.accept(() -> {
+                if (node.ready()) {
+                    harm(node, () -> node.mount(old, node.configDisk().copy()));
+                }
+            });
+        }
+    }
+
+    /** It starts once without its data volume. */
+    private void mountLate(Node node) {
+        if (mayHarm(node)) {
+            startWithoutVolume(node);
+        }
+    }
+
+    private void mountAllLate(Node any) {
+        if (isOver() && world.nodes().stream().allMatch(Node::ready)) {
+            world.nodes().forEach(Node::crash);
+            world.nodes().forEach(this::startWithoutVolume);
+        }
+    }
+
+    private void startWithoutVolume(Node node) {
+        SimulatedDisk volume = node.dataDisk();
+        node.mount(node.newDisk(), node.configDisk());
+        node.start();
+        unsound.put(node, () -> node.dataDisk().equals(volume));
+        later(() -> {
+            node.mount(volume, node.configDisk());
+            node.start();
+        });
+    }
+
+    private void flipBit(Node node) {
+        damage(node, path -> node.dataDisk().flipBit(path));
+    }
+
+    private void failReads(Node node) {
+        damage(node, path -> node.dataDisk().makeUnreadable(path));
+    }
+
+    /** The harm lasts until the file has been replaced or deleted, or no replica needs it. */
+    private void damage(Node node, Consumer<String> harm) {
+        List<String> paths = node.dataDisk().paths(".*").stream()
+                .filter(path -> node.dataDisk().sizeBytes(path) > 0)
+                .toList();
+        if (!paths.isEmpty() && mayHarm(node)) {
+            String path = paths.get(scheduler.random().nextInt(paths.size()));
+            node.trace("has " + path + " damaged");
+            node.expectDiskErrors();
+            harm.accept(path);
+            unsound.put(node, () -> false);
+            // A start reads the logs through, and the scrubber the rest.
+            later(() -> {
+                node.crash();
+                node.start();
+                unsound.put(
+                        node,
+                        () -> world.groups().stream()
+                                .map(group -> group.on(node.id()).disk())
+                                .allMatch(disk -> disk.checkpoint() == null || disk.isWhole()));
+            });
+        }
+    }
+
+    /** A full disk loses nothing, so it may hit any number of nodes. */
+    private void fill(Node node) {
+        SimulatedDisk disk = scheduler.chance(0.8) ? node.dataDisk() : node.configDisk();
+        node.trace("has a full disk");
+        node.expectDiskErrors();
+        disk.setFull(true);
+        later(() -> {
+            disk.setFull(false);
+            node.start();
+        });
+    }
+
+    private void falter(Node node) {
+        node.trace("has a disk that falters");
+        node.expectDiskErrors();
+        node.setDiskFaltering(0.05);
+        later(() -> {
+            node.setDiskFaltering(0);
+            node.start();
+        });
+    }
+
+    private void harm(Node node, Runnable harm) {
+        if (mayHarm(node)) {
+            harm.run();
+            unsound.put(node, () -> true);
+            soon.accept(node::start);
+        }
+    }
+
+    private boolean mayHarm(Node node) {
+        return !healed && (isOver() || (unsound.size() < maxUnsound && !unsound.containsKey(node)));
+    }
+
+    private void later(Runnable undoing) {
+        undoings.add(undoing);
+        soon.accept(() -> undo(undoing));
+    }
+
+    private void undo(Runnable undoing) {
+        if (undoings.remove(undoing)) {
+            undoing.run();
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package clickledger.simulation.world;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.Shards;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Stands between a replica and its host. It makes each effect a step at which the node may crash, and checks what the host promises. */
+final class Observer implements Replica {
+    private final Group group;
+    private final Program program;
+    private final Scheduler scheduler;
+    private final Replica replica;
+    private long appliedIndex;
+    private boolean saving;
+
+    private Observer(
+            Replica.Factory real, Group group, Program program, ReplicaContext context, Checkpoint checkpoint) {
+        this.group = group;
+        this.program = program;
+        scheduler = program.scheduler();
+        appliedIndex = checkpoint == null ? -1 : checkpoint.index();
+        replica = real.open(observed(context), checkpoint);
+        program.openReplicas().add(this);
+    }
+
+    static Replica.Factory of(Replica.Factory real, Group group, Program program) {
+        return new Replica.Factory() {
+            @Override
+            public Replica open(ReplicaContext context, Checkpoint checkpoint) {
+                return new Observer(real, group, program, context, checkpoint);
+            }
+
+            @Override
+            public void restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
+                real.restore(spec, files, checkpoint, lost);
+            }
+        };
+    }
+
+    @Override
+    public Object apply(long index, byte[] entry) {
+        step(() -> "applies " + index);
+        group.applies(appliedIndex, index, entry);
+        appliedIndex = index;
+        Object result = replica.apply(index, entry);
+        program.checkAlive();
+        group.applied(index, result);
+        return result;
+    }
+
+    @Override
+    public boolean isCongested() {
+        return replica.isCongested();
+    }
+
+    @Override
+    public void leadershipChanged(boolean leading) {
+        program.host()
+                .member(group.shard())
+                .filter(member -> leading && member.status().leading())
+                .ifPresent(member -> group.leads(member.status().term(), member.self()));
+        replica.leadershipChanged(leading);
+    }
+
+    @Override
+    public CompletableFuture<?> handle(Request<?> request) {
+        return replica.handle(request).whenComplete((_, failure) -> {
+            if (failure != null) {
+                program.expect(failure);
+            }
+            step(() -> "answers " + request.getClass().getSimpleName() + (failure == null ? "" : ": " + failure));
+        });
+    }
+
+    @Override
+    public void close() {
+        if (program.openReplicas().remove(this)) {
+            replica.close();
+        }
+    }
+
+    private void step(Supplier<String> step) {
+        program.step(() -> group.shard() + " " + step.get());
+    }
+
+    private ReplicaContext observed(ReplicaContext context) {
+        Shards shards = Interposer.around(Shards.class, context.shards(), (method, arguments, call) -> {
+            if (method.startsWith("call")) {
+                step(() ->
+                        "sends " + arguments[arguments.length - 2].getClass().getSimpleName() + " to " + arguments[0]);
+            }
+            return call.get();
+        });
+        return Interposer.around(ReplicaContext.class, context, (method, arguments, call) -> switch (method) {
+            case "shards" -> shards;
+            case "propose" -> propose(call);
+            case "readBarrier" -> readBarrier(context);
+            case "save" -> save(context, (Checkpoint) arguments[0]);
+            case "fetch" -> fetch(context, (int) arguments[0], (FileRef) arguments[1]);
+            default -> call.get();
+        });
+    }
+
+    private Object propose(Supplier<Object> call) {
+        step(() -> "proposes");
+        Object result = call.get();
+        step(() -> "proposed");
+        return result;
+    }
+
+    private CompletableFuture<Done> readBarrier(ReplicaContext context) {
+        step(() -> "asks for a read barrier");
+        long appliedElsewhere = group.lastAppliedIndex();
+        return context.readBarrier().thenApply(done -> {
+            scheduler.check(
+                    appliedIndex >= appliedElsewhere,
+                    Invariant.READS_ARE_FRESH,
+                    () -> group.shard() + " passes a read at entry " + appliedIndex + ", which came after entry "
+                            + appliedElsewhere);
+            return done;
+        });
+    }
+
+    private CompletableFuture<Done> save(ReplicaContext context, Checkpoint checkpoint) {
+        scheduler.check(!saving, Invariant.CHECKPOINT_IS_WHOLE, () -> group.shard() + " saves two checkpoints at once");
+        saving = true;
+        step(() -> "saves a checkpoint at " + checkpoint.index());
+        return context.save(checkpoint).whenComplete((_, _) -> {
+            saving = false;
+            step(() -> "saved a checkpoint");
+        });
+    }
+
+    private CompletableFuture<Done> fetch(ReplicaContext context, int node, FileRef file) {
+        step(() -> "fetches " + file.name());
+        return context.fetch(node, file).thenApply(done -> {
+            step(() -> "fetched " + file.name());
+            return done;
+        });
+    }
+}

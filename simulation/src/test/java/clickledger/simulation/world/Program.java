@@ -1,0 +1,203 @@
+package clickledger.simulation.world;
+
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.host.RaftHost;
+import clickledger.cluster.machine.Machine;
+import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.ReplicaLoop;
+import clickledger.cluster.members.RosterCopy;
+import clickledger.cluster.node.Replication;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Replica;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** One run of a node's program, from its start to its crash, wired as a real node's replication is. */
+final class Program implements Machine {
+    private final World world;
+    private final Scheduler scheduler;
+    private final Node node;
+    private final SimulatedLoop loop;
+    private final SimulatedTransport transport;
+    private final clickledger.cluster.machine.Disk data;
+    private final clickledger.cluster.machine.Disk config;
+    private final List<Runnable> deferred = new ArrayList<>();
+    private final Set<Replica> openReplicas = new LinkedHashSet<>();
+    private RosterCopy roster;
+    private Replication replication;
+    private boolean alive = true;
+    private boolean paused;
+
+    Program(World world, Node node) {
+        this.world = world;
+        this.node = node;
+        scheduler = world.scheduler();
+        long originMs = scheduler.random().nextLong(-1L << 40, 1L << 40);
+        loop = new SimulatedLoop(
+                scheduler,
+                this,
+                () -> originMs + world.elapsedMs(),
+                failure -> {
+                    throw scheduler.fail(
+                            Invariant.NO_REPLICA_FAILS, "a task on the loop of node " + node.id() + " threw", failure);
+                },
+                _ -> {});
+        transport = new SimulatedTransport(world, this);
+        data = SteppingDisk.of(node.dataDisk(), this);
+        config = SteppingDisk.of(node.configDisk(), this);
+    }
+
+    void start(NodeConfig settings) throws IOException {
+        roster = new RosterCopy(settings, this);
+        replication = Replication.start(
+                settings, this, roster, transport, shard -> Observer.of(world.replicas(), world.group(shard), this));
+    }
+
+    @Override
+    public clickledger.cluster.machine.Disk data() {
+        return data;
+    }
+
+    @Override
+    public clickledger.cluster.machine.Disk config() {
+        return config;
+    }
+
+    @Override
+    public int logSegmentBytes() {
+        return 2 << 10;
+    }
+
+    @Override
+    public NodeLoop loop() {
+        return loop;
+    }
+
+    /** Its clock takes no part in the skipping of days, or every hold and linger would end with each skip. */
+    @Override
+    public ReplicaLoop newReplicaLoop(
+            String name, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage) {
+        return new SimulatedLoop(
+                scheduler,
+                this,
+                scheduler::nowMs,
+                failure -> {
+                    expectDamage(failure);
+                    onFailure.accept(failure);
+                },
+                onDamage);
+    }
+
+    @Override
+    public InstantSource wallClock() {
+        return () -> Instant.ofEpochMilli(world.wallClockMs() + node.skewMs());
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return scheduler.random();
+    }
+
+    Scheduler scheduler() {
+        return scheduler;
+    }
+
+    Node node() {
+        return node;
+    }
+
+    SimulatedTransport transport() {
+        return transport;
+    }
+
+    RosterCopy roster() {
+        return roster;
+    }
+
+    RaftHost host() {
+        return replication.host();
+    }
+
+    boolean clockLags() {
+        return replication.peers().clock().lagMs() > 0;
+    }
+
+    Set<Replica> openReplicas() {
+        return openReplicas;
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    void run(Runnable task) {
+        if (paused) {
+            deferred.add(task);
+        } else if (alive) {
+            Logs.speaker(this);
+            task.run();
+        }
+    }
+
+    void pause() {
+        paused = alive;
+    }
+
+    void resume() {
+        paused = false;
+        deferred.forEach(task -> scheduler.after(0, () -> run(task)));
+        deferred.clear();
+    }
+
+    void kill() {
+        alive = false;
+        paused = false;
+        deferred.clear();
+        // Later, since a crash comes in the middle of a replica's own code.
+        scheduler.after(0, () -> List.copyOf(openReplicas).forEach(Replica::close));
+    }
+
+    /** A future's callback swallows a crash and goes on, so every effect checks that its program still lives. */
+    void checkAlive() {
+        if (!alive) {
+            throw new Node.Crash();
+        }
+    }
+
+    void step(Supplier<String> step) {
+        checkAlive();
+        node.step(step);
+    }
+
+    /** Work and requests may be refused or cancelled, and may meet a bad disk. Any other failure is a bug. */
+    void expect(Throwable failure) {
+        Throwable cause = Refusal.unwrap(failure);
+        if (!(cause instanceof Refusal || cause instanceof CancellationException)) {
+            expectDamage(failure);
+        }
+    }
+
+    private void expectDamage(Throwable failure) {
+        boolean ofDisk = Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof IOException || cause instanceof DamagedFileException);
+        if (alive && !(ofDisk && node.hasHadBadDisk())) {
+            throw scheduler.fail(Invariant.NO_REPLICA_FAILS, "something failed on node " + node.id(), failure);
+        }
+    }
+}

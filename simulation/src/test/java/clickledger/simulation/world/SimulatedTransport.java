@@ -1,0 +1,59 @@
+package clickledger.simulation.world;
+
+import clickledger.cluster.net.Transport;
+import clickledger.core.replica.Request;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** One program's end of the simulated network. */
+final class SimulatedTransport implements Transport {
+    private final World world;
+    private final Program program;
+    private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new HashMap<>();
+
+    SimulatedTransport(World world, Program program) {
+        this.world = world;
+        this.program = program;
+    }
+
+    @Override
+    public int self() {
+        return program.node().id();
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
+        program.checkAlive();
+        return world.network().call(self(), node, request, timeoutMs, program.loop(), sent -> deliver(node, sent));
+    }
+
+    @Override
+    public void send(int node, Request<?> request) {
+        program.checkAlive();
+        world.network().post(self(), node, request, sent -> deliver(node, sent));
+    }
+
+    @Override
+    public void reset(int node) {}
+
+    @Override
+    public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
+        handlers.put(type, (from, request) -> handler.handle(from, type.cast(request)));
+    }
+
+    CompletableFuture<?> dispatch(int from, Request<?> request) {
+        var handler = handlers.get(request.getClass());
+        if (handler != null) {
+            return handler.apply(from, request);
+        }
+        return program.loop()
+                .blocking(() -> world.service().answer(self(), request))
+                .thenCompose(answer -> answer);
+    }
+
+    private CompletableFuture<?> deliver(int node, Request<?> request) {
+        return world.node(node).receive(callee -> callee.transport().dispatch(self(), request));
+    }
+}

@@ -1,0 +1,127 @@
+package clickledger.simulation.world;
+
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.replica.ShardId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** A disk as one program sees it. Each change is a step at which the node may crash, and none may break a durable checkpoint. */
+final class SteppingDisk {
+    private final Disk disk;
+    private final Program program;
+
+    /** What each shard's durable checkpoint names, by name. */
+    private final Map<ShardId, Map<String, FileRef>> checkpointed = new HashMap<>();
+
+    private SteppingDisk(Disk disk, Program program) {
+        this.disk = disk;
+        this.program = program;
+    }
+
+    static Disk of(SimulatedDisk disk, Program program) {
+        disk.onStep(step -> program.step(() -> "disk: " + step));
+        return Interposer.around(Disk.class, disk, new SteppingDisk(disk, program)::instead);
+    }
+
+    private Object instead(String method, Object[] arguments, Supplier<Object> call) {
+        program.checkAlive();
+        if (method.equals("freeBytes")) {
+            return program.node().diskLow() ? 0L : call.get();
+        }
+        Object result = call.get();
+        if (method.equals("replace") || method.equals("delete")) {
+            changed(method, (String) arguments[0]);
+        }
+        return result instanceof Disk.Store store ? stepping(store, shardOf((String) arguments[0])) : result;
+    }
+
+    private Disk.Store stepping(Disk.Store store, ShardId shard) {
+        return Interposer.around(Disk.Store.class, store, (method, arguments, call) -> {
+            program.checkAlive();
+            if (method.equals("delete")) {
+                program.step(() -> shard + " deletes " + arguments[0]);
+                changes(shard, (String) arguments[0], null);
+            }
+            Object result = call.get();
+            return result instanceof FileStore.Sink sink ? stepping(sink, shard, (String) arguments[0]) : result;
+        });
+    }
+
+    private FileStore.Sink stepping(FileStore.Sink sink, ShardId shard, String name) {
+        return new FileStore.Sink() {
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                sink.write(bytes, offset, length);
+            }
+
+            @Override
+            public FileRef finish() {
+                program.step(() -> shard + " writes " + name);
+                FileRef file = sink.finish();
+                changes(shard, name, file);
+                program.step(() -> shard + " wrote " + name);
+                return file;
+            }
+
+            @Override
+            public void close() {
+                sink.close();
+            }
+        };
+    }
+
+    private void changed(String method, String path) {
+        if (path.endsWith("/checkpoint") || path.endsWith("/copying")) {
+            ShardId shard = shardOf(path);
+            Map<String, FileRef> before = checkpointed.remove(shard);
+            if (method.equals("replace")) {
+                for (FileRef file : named(shard).values()) {
+                    boolean known = before != null && file.equals(before.get(file.name()));
+                    program.scheduler()
+                            .check(
+                                    known || folder(shard).has(file),
+                                    Invariant.CHECKPOINT_IS_WHOLE,
+                                    () -> "a checkpoint names the absent " + file);
+                }
+            }
+        }
+    }
+
+    private void changes(ShardId shard, String name, FileRef content) {
+        FileRef needed = named(shard).get(name);
+        program.scheduler()
+                .check(
+                        needed == null || needed.equals(content),
+                        Invariant.CHECKPOINT_IS_WHOLE,
+                        () -> name + ", which the durable checkpoint names, was "
+                                + (content == null ? "deleted" : "changed"));
+    }
+
+    /** Nothing once the disk has been damaged, since what is missing then may not be the replica's fault. */
+    private Map<String, FileRef> named(ShardId shard) {
+        if (program.node().hasHadBadDisk()) {
+            return Map.of();
+        }
+        return checkpointed.computeIfAbsent(
+                shard,
+                _ -> folder(shard)
+                        .checkpointedFiles()
+                        .collect(Collectors.toMap(FileRef::name, file -> file, (first, _) -> first)));
+    }
+
+    private clickledger.simulation.world.Disk folder(ShardId shard) {
+        return new clickledger.simulation.world.Disk(() -> disk, shard);
+    }
+
+    private ShardId shardOf(String path) {
+        return program.node().world().spec().allShards().stream()
+                .filter(shard -> path.startsWith(shard + "/"))
+                .findAny()
+                .orElseThrow();
+    }
+}
