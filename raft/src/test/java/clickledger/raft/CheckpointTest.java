@@ -217,6 +217,28 @@ class CheckpointTest {
         assertThatThrownBy(() -> a.raft().trim(1)).isInstanceOf(IllegalArgumentException.class);
     }
 
+    /** The checkpoint ends with an entry of term 1 that term 3 committed, so it doesn't tell that term 2 is over. */
+    @Test
+    void aCopiedCheckpointDoesNotVouchForADeposedLeadersEntries() {
+        Story five = new Story(5);
+        Machine first = five.founder(1);
+        Machine deposed = five.founder(2);
+        Machine copier = five.founder(3);
+        Machine[] voters = {five.founder(4), five.founder(5)};
+        five.elect(first, deposed, copier, voters[0], voters[1]);
+        five.propose(first, "x");
+        five.campaign(deposed, voters);
+        List<Letter> probe = five.intercept(deposed, copier);
+        five.elect(first, voters);
+        first.trim(1);
+        copyCheckpoint(first, copier);
+
+        five.deliver(probe);
+        five.roundTrip(deposed, copier);
+
+        assertThat(deposed.raft().leader().followers()).allMatch(follower -> follower.matchIndex() == -1);
+    }
+
     private void commitWithoutC(String... texts) {
         story.propose(a, texts);
         story.spread(a, b);

@@ -254,8 +254,9 @@ class ElectionTest {
         story.deliver(a, c);
         List<Letter> preVotes = story.intercept(c, a);
         story.elect(b, a, c);
-        story.timeOut(a);
 
+        story.deliver(preVotes);
+        story.timeOut(a);
         story.deliver(preVotes);
 
         assertThat(a.raft().term()).isEqualTo(1);

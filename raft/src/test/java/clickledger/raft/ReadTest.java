@@ -8,6 +8,7 @@ import clickledger.raft.rig.Machine;
 import clickledger.raft.rig.Story;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -124,5 +125,18 @@ class ReadTest {
 
         assertThat(read).hasValue(0);
         assertThat(story.read(a)).hasValue(2);
+    }
+
+    @Test
+    void anAnswerToAHeartbeatOfAnEarlierTermConfirmsNoRead() {
+        IntStream.range(0, 10).forEach(_ -> a.tell(Leader::heartbeat));
+        story.deliver(a, c);
+        List<Letter> answers = story.intercept(c, a);
+        story.elect(a, b, c);
+
+        AtomicLong read = story.read(a);
+        story.deliver(answers);
+
+        assertThat(read).hasValue(UNANSWERED);
     }
 }

@@ -176,10 +176,12 @@ class VotersTest {
         story.propose(a, "lost 1", "lost 2", "lost 3");
         story.elect(b, c);
         story.changeVoters(b, a, b);
+        List<Entry> tail = List.of(b.log().entry(1), b.log().entry(2));
 
-        story.run(PROBE_TICKS, a, b, c);
+        story.deliver(List.of(new Letter(b.id(), a.id(), new Message.Append(2, 0, 1, tail, 1))));
 
-        assertThat(a.log().voters()).isEqualTo(Voters.of(ids(a, b)));
+        assertThat(logged(a)).isEmpty();
+        assertThat(a.log().voters()).isEqualTo(new Voters(ids(a, b), ids(a, b, c)));
     }
 
     /** Before release 0.1.0, this undid a committed change. */
@@ -279,5 +281,18 @@ class VotersTest {
         story.settle(a, b2);
 
         assertThat(committed(a)).isEmpty();
+    }
+
+    @Test
+    void aJointChangeEndsOnlyOnceItsOwnEntryIsCommitted() {
+        story.propose(a, "x");
+        story.changeVoters(a, a, b);
+        a.sync();
+
+        story.deliver(story.intercept(a, b).subList(0, 1));
+        story.roundTrip(a, b);
+
+        assertThat(committed(a)).containsExactly("x");
+        assertThat(a.log().voters().isJoint()).isTrue();
     }
 }

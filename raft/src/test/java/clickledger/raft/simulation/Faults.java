@@ -20,7 +20,7 @@ final class Faults {
         ISOLATE,
         SPLIT,
         CUT_LINKS,
-        RACE_CLOCK,
+        ECHO,
         STEP_DOWN
     }
 
@@ -57,6 +57,13 @@ final class Faults {
     }
 
     void strike() {
+        for (Host host : world.hosts) {
+            if (!host.machine.leads() && world.chance(world.weather.haste())) {
+                for (int ticks = world.weather.tuning().electionTicks(); ticks > 0; ticks--) {
+                    host.machine.tick();
+                }
+            }
+        }
         if (world.chance(world.weather.faults())) {
             List<Host> leaders =
                     world.hosts.stream().filter(host -> host.machine.leads()).toList();
@@ -111,6 +118,7 @@ final class Faults {
             case RESTART -> {
                 crash(victim, 0);
                 victim.machine.start();
+                world.network.echo(victim);
             }
             case CRASH_ALL -> world.hosts.forEach(host -> crash(host, world.now + world.random.nextInt(longestTicks)));
             case PAUSE -> victim.pausedUntil = until;
@@ -118,12 +126,7 @@ final class Faults {
             case ISOLATE -> world.network.isolate(victim, until);
             case SPLIT -> split(until);
             case CUT_LINKS -> cutLinks(victim, until);
-            case RACE_CLOCK -> {
-                Host racer = world.any(world.hosts);
-                for (int ticks = 2 * world.weather.tuning().electionTicks(); ticks > 0; ticks--) {
-                    racer.machine.tick();
-                }
-            }
+            case ECHO -> world.network.echo(victim);
             case STEP_DOWN -> victim.machine.call(Raft::stepDown);
         }
     }

@@ -1,10 +1,16 @@
 package clickledger.raft.simulation;
 
 import clickledger.raft.MemberId;
+import clickledger.raft.Message;
 import clickledger.raft.rig.Letter;
 import clickledger.raft.simulation.Simulation.Host;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.stream.Stream;
 
 /** Carries letters. In a storm it loses, delays and repeats them. A link that is cut loses them, or keeps them for later. */
 final class Network {
@@ -17,12 +23,18 @@ final class Network {
             new PriorityQueue<>(Comparator.comparingInt(Posted::due).thenComparingLong(Posted::number));
     private final int[][] cutUntil;
     private final boolean cutsKeepLetters;
+    private final List<Class<?>> laggards;
+    private final Map<MemberId, Map<Class<?>, Letter>> latest = new HashMap<>();
     private long letters;
 
     Network(Simulation world) {
         this.world = world;
         cutUntil = new int[world.hosts.size()][world.hosts.size()];
         cutsKeepLetters = world.random.nextInt(3) == 0;
+        // A race often needs some kinds of message to be late while the others are prompt.
+        laggards = Stream.of(Message.class.getPermittedSubclasses())
+                .filter(_ -> world.chance(0.15))
+                .toList();
     }
 
     /** Cuts one direction, or with a tick that has passed mends it. */
@@ -48,13 +60,26 @@ final class Network {
             post(letter, world.now);
             return;
         }
+        latest.computeIfAbsent(letter.to(), _ -> new LinkedHashMap<>())
+                .put(letter.message().getClass(), letter);
         Weather weather = world.weather;
+        if (laggards.contains(letter.message().getClass()) && world.chance(0.7)) {
+            post(letter, world.now + world.random.nextInt(3 * weather.tuning().electionTicks()));
+            return;
+        }
         if (!world.chance(weather.loss())) {
             post(letter, world.now + delay(world.chance(weather.lateness())));
         }
         while (world.chance(weather.repeats())) {
             post(letter, world.now + delay(world.random.nextBoolean()));
         }
+    }
+
+    /** Brings a host the latest letter of some kinds once more, however old that is. */
+    void echo(Host host) {
+        latest.getOrDefault(host.id(), Map.of()).values().stream()
+                .filter(_ -> world.random.nextBoolean())
+                .forEach(letter -> post(letter, world.now));
     }
 
     void deliver() {

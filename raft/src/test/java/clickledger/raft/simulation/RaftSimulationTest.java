@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class RaftSimulationTest {
     @Test
     void everyScheduleIsSafeAndRecovers() throws Exception {
-        long count = Long.getLong("raft.schedules", 5000);
+        long count = Long.getLong("raft.schedules", 20_000);
         boolean checksManners = Boolean.parseBoolean(System.getProperty("raft.manners", "true"));
         Schedules schedules = new Schedules(checksManners, count == 1 ? System.out::println : _ -> {});
 

@@ -38,10 +38,11 @@ final class Recovery {
     void check() {
         calmDown();
         awaitService();
-        switch (world.random.nextInt(4)) {
+        switch (world.random.nextInt(5)) {
             case 0 -> theLeaderOutlastsOneFollowersTrouble();
             case 1 -> theLeadIsHandedOver();
             case 2 -> aLeaderThatHearsNobodyIsReplaced();
+            case 3 -> aChangeOfVotersEndsAndStrandsNoRead();
             default -> aStalledDiskOfTheLeaderStopsNoCommit();
         }
     }
@@ -137,6 +138,20 @@ final class Recovery {
             world.hosts.forEach(host -> world.network.cut(host, deaf, NEVER));
             await("a leader that hears nobody stays", () -> findLeader(host -> host != deaf));
         }
+    }
+
+    private void aChangeOfVotersEndsAndStrandsNoRead() {
+        List<MemberId> next = alive.stream()
+                .filter(host -> host == leader || world.random.nextBoolean())
+                .map(Host::id)
+                .toList();
+        leader.machine.tell(lead -> lead.setLearners(List.of()));
+        require(leader.machine.ask(lead -> lead.changeVoters(next)), "a quiet leader takes no change");
+        for (int ticks = world.random.nextInt(4); ticks > 0; ticks--) {
+            world.tick(world.clients::read);
+        }
+        awaitService();
+        require(leader.machine.log().voters().equals(Voters.of(next)), "a change of voters is undone");
     }
 
     private void aStalledDiskOfTheLeaderStopsNoCommit() {

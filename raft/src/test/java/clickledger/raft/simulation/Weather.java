@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
  * One schedule's mix of faults and work. Each kind is absent from many schedules, because rare states need some kinds to be
  * heavy while the others leave room. Rates are chances for each tick or message.
  *
+ * @param haste the chance that the clock of a member that doesn't lead jumps by an election timeout
  * @param ambush the chance of a fault right after a step at which one would hurt most
  */
 record Weather(
@@ -19,6 +20,7 @@ record Weather(
         double repeats,
         int delayTicks,
         int syncTicks,
+        double haste,
         double faults,
         double ambush,
         double proposals,
@@ -43,13 +45,14 @@ record Weather(
                 tuning,
                 Math.max(2, founders + random.nextInt(4)),
                 founders,
-                rate(random, 0.3),
-                rate(random, 0.2),
+                rate(random, 0.15),
+                rate(random, 0.1),
                 rate(random, 0.3),
                 random.nextInt(3),
                 oneOf(random, 0, 1, 2, 4, 8),
-                rate(random, 0.2),
-                rate(random, 0.7),
+                rate(random, 0.5),
+                0.01 + rate(random, 0.2),
+                rate(random, 0.9),
                 rate(random, 1),
                 rate(random, 0.5),
                 rate(random, 0.3),
@@ -59,7 +62,7 @@ record Weather(
     }
 
     private static double rate(RandomGenerator random, double most) {
-        return most * oneOf(random, 0, 1, 3, 10) / 10;
+        return most * oneOf(random, 0, 0, 1, 3, 10, 10) / 10;
     }
 
     private static int oneOf(RandomGenerator random, int... values) {

@@ -1,0 +1,166 @@
+package clickledger.raft.search;
+
+import static clickledger.raft.rig.Safety.require;
+
+import clickledger.raft.Base;
+import clickledger.raft.Entry;
+import clickledger.raft.Log;
+import clickledger.raft.MemberId;
+import clickledger.raft.Raft;
+import clickledger.raft.Stored;
+import clickledger.raft.Tuning;
+import clickledger.raft.Write;
+import clickledger.raft.rig.Letter;
+import clickledger.raft.rig.Machine;
+import clickledger.raft.rig.Text;
+import clickledger.raft.search.Event.Chance;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.LongStream;
+
+/** One real member, which is brought into a state by the events that first led to it. */
+final class Replay implements Machine.World {
+    /** Timers take one tick, nobody is loyal, and a leader steps down only when it is told to. */
+    private static final Tuning TUNING = new Tuning(1, 0, 0, Integer.MAX_VALUE, 1, Log.ENTRY_BYTES, 1 << 20);
+
+    private static final int LONGEST_WAIT_TICKS = 16;
+
+    final Machine machine;
+
+    /** What the latest event left behind. */
+    final List<Event> traces = new ArrayList<>();
+
+    private final Bounds bounds;
+    private long writes;
+    private int reads;
+
+    Replay(Bounds bounds, MemberId id) {
+        this.bounds = bounds;
+        Base founding = Base.founding(Bounds.ids(bounds.voters().getFirst()));
+        machine = new Machine(
+                id, Stored.startingAt(founding.voters().contains(id) ? founding : Base.EMPTY), TUNING, this);
+        machine.start();
+    }
+
+    /** Says whether the member is still within the bounds. */
+    boolean apply(Event event) {
+        traces.clear();
+        switch (event) {
+            case Chance chance -> take(chance);
+            case Event.Sent(Letter letter) -> machine.receive(letter);
+            case Event.Transfer(MemberId heir) -> machine.ask(leader -> leader.transfer(heir));
+            case Event.Read(long floor) -> read(floor);
+            case Event.Saved(Base checkpoint) -> {
+                machine.save(checkpoint);
+                machine.restore();
+            }
+            case Event.Led _, Event.Committed _ -> throw new IllegalArgumentException(event.toString());
+        }
+        while (!isAmong(bounds.slow()) && machine.disk().unsyncedWrites() > 0) {
+            machine.sync();
+        }
+        return machine.raft().term() <= bounds.terms() && machine.disk().unsyncedWrites() <= Bounds.UNSYNCED_WRITES;
+    }
+
+    UUID fingerprint() {
+        return Fingerprint.of(List.of(machine, reads), writes - machine.disk().unsyncedWrites());
+    }
+
+    private void take(Chance chance) {
+        switch (chance) {
+            case TIME_OUT -> timeOut();
+            case PROBE -> {
+                if (machine.leads()) {
+                    machine.tick();
+                }
+            }
+            case SYNC -> machine.sync(Math.min(1, machine.disk().unsyncedWrites()));
+            case CRASH -> crash(-1);
+            case CRASH_AFTER_TRUNCATING -> crash(0);
+            case PROPOSE -> machine.ask(leader -> commands() < bounds.commands() && leader.propose(new Text("x", 0)));
+            case CHANGE_VOTERS -> changeVoters();
+            case TRIM -> {
+                machine.trim(machine.log().commitIndex());
+                traces.add(new Event.Saved(machine.disk().checkpoint()));
+            }
+        }
+    }
+
+    private void timeOut() {
+        boolean founds = machine.raft().term() == 0 && isAmong("A");
+        if (!(founds || isAmong(bounds.candidates())) || machine.raft().term() == bounds.terms()) {
+            return;
+        }
+        if (machine.leads()) {
+            machine.call(Raft::stepDown);
+        }
+        long term = machine.raft().term();
+        for (int ticks = 0; ticks < LONGEST_WAIT_TICKS && machine.raft().term() == term; ticks++) {
+            machine.tick();
+        }
+    }
+
+    private void crash(int tornEntries) {
+        if (isAmong(bounds.crashing())) {
+            machine.crash(0, tornEntries);
+            writes = 0;
+            machine.start();
+        }
+    }
+
+    private void changeVoters() {
+        List<List<MemberId>> lists = bounds.voters().stream().map(Bounds::ids).toList();
+        int next = lists.indexOf(machine.log().voters().current()) + 1;
+        if (next < lists.size()) {
+            machine.ask(leader -> leader.changeVoters(lists.get(next)));
+        }
+    }
+
+    private void read(long floor) {
+        if (reads < bounds.reads()
+                && machine.ask(leader ->
+                        leader.read(index -> require(index >= floor, "a read misses a committed entry", floor)))) {
+            reads++;
+        }
+    }
+
+    /** A trimmed entry may have been one. */
+    private long commands() {
+        Log log = machine.log();
+        return Math.max(0, log.baseIndex())
+                + LongStream.rangeClosed(log.baseIndex() + 1, log.lastIndex())
+                        .filter(index -> log.entry(index) instanceof Entry.Command)
+                        .count();
+    }
+
+    private boolean isAmong(String letters) {
+        return Bounds.ids(letters).contains(machine.id());
+    }
+
+    @Override
+    public void sent(Machine sender, Letter letter) {
+        traces.add(new Event.Sent(letter));
+    }
+
+    @Override
+    public void wrote(Machine writer, Write write) {
+        writes++;
+    }
+
+    @Override
+    public void stepped(Machine member) {
+        if (member.leads()) {
+            traces.add(new Event.Led(member.raft().term(), member.id()));
+        }
+        Log log = member.log();
+        for (long index = log.baseIndex() + 1; index <= log.commitIndex(); index++) {
+            traces.add(new Event.Committed(index, log.entry(index)));
+        }
+    }
+
+    @Override
+    public int random(int bound) {
+        return 0;
+    }
+}
