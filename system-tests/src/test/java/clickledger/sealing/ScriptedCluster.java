@@ -40,6 +40,7 @@ class ScriptedCluster implements ReplicaContext, Shards {
     final ManualLoop loop = new ManualLoop();
     final long[] recountedClicks = {5, 5, 5};
     final long[] ledgerClicks = {5, 5, 5};
+    final String[] invoicesRoots = {"r", "r", "r"};
     final Set<ShardId.Kind> away = new HashSet<>();
     final List<Request<?>> answered = new ArrayList<>();
 
@@ -100,7 +101,7 @@ class ScriptedCluster implements ReplicaContext, Shards {
                         0,
                         0,
                         0,
-                        new Seal.ArchiveCut(5, 1, "f", List.of(new Seal.Segments(0, 0)), List.of())));
+                        new Seal.ArchiveCut(5, 1, "f", List.of(new Seal.Segments(0, 0)), List.of(), 0L, 7L)));
             case Recounting.RecountBuckets _ -> new Recounting.Buckets(bucket(recounted));
             case Recounting.RecountWindows _ -> new Recounting.Windows(window(recounted));
             case Sealing.SumPartitions _ -> new Sealing.PartitionSums(adjustments, partition(billed));
@@ -110,11 +111,14 @@ class ScriptedCluster implements ReplicaContext, Shards {
                 adjustedClicks += adjust.adjustments().getFirst().delta().clicks();
                 yield new Sealing.Adjusted(++adjustments);
             }
-            case Sealing.ClosePeriod close ->
-                new Sealing.ClosedPeriod(
-                        close.period(), "c", 1, adjustments, billed, Amounts.ZERO, clicks(adjustedClicks), 1);
+            case Sealing.ClosePeriod close -> closed(close.period(), billed);
+            case Sealing.HashPeriod hash -> new Sealing.HashedPeriod(closed(hash.period(), billed), invoicesRoots[node], "e");
             default -> throw new AssertionError(request);
         };
+    }
+
+    private Sealing.ClosedPeriod closed(int period, Amounts billed) {
+        return new Sealing.ClosedPeriod(period, "c", 1, adjustments, billed, Amounts.ZERO, clicks(adjustedClicks), 1);
     }
 
     private static Amounts clicks(long count) {

@@ -1,5 +1,8 @@
 package clickledger.sealing;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import static clickledger.sealing.MiscountingLedger.DOUBLED_AD;
 import static clickledger.sealing.MiscountingLedger.LOST_AD;
 import static clickledger.sealing.MiscountingLedger.SHIFTED_AD;
@@ -177,7 +180,7 @@ class SealAndAuditTest {
     @Test
     void namesAnyFileThatIsChangedOrMissing() throws IOException {
         Path export = folder.resolve(LONG_DAY);
-        for (Path file : files(export)) {
+        for (Path file : ForgedExport.files(export)) {
             byte[] original = Files.readAllBytes(file);
             byte[] changed = original.clone();
             changed[changed.length / 2] ^= 1;
@@ -194,35 +197,87 @@ class SealAndAuditTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            lines     | clicks = clicks + 1                            | lines-*.parquet differs from a fresh recount
-            entries   | window_start_ms = window_start_ms - 60000      | entries-*.parquet differs from a fresh recount
-            publishes | watermark_ms = watermark_ms + 1                | breaks the hash chain
-            invoices  | cost_micros = cost_micros + 10000              | is not the sum of its lines
-            invoices  | amount_due = amount_due + 1                    | is rounded wrongly
-            invoices  | number = number + 1                            | is numbered out of turn
-            attempts  | cost_micros = 0                                | files that the seal names
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            2 | lines-       | UPDATE t SET clicks = clicks + 1                       | lines-*.parquet differs from a fresh recount
+            2 | entries-     | UPDATE t SET window_start_ms = window_start_ms - 60000 | entries-*.parquet differs from a fresh recount
+            2 | entries-     | UPDATE t SET window_start_ms = window_start_ms + 1     | starts on no minute
+            2 | entries-     | UPDATE t SET voided_delta = nullif(voided_delta, 0)    | has a null in voided_delta
+            2 | publishes-   | UPDATE t SET watermark_ms = watermark_ms + 1           | breaks the hash chain
+            2 | invoices-    | UPDATE t SET cost_micros = cost_micros + 10000         | is not the sum of its lines
+            2 | invoices-    | UPDATE t SET amount_due = amount_due + 1               | is rounded wrongly
+            2 | invoices-    | UPDATE t SET number = number + 1                       | is numbered out of turn
+            2 | invoices-    | UPDATE t SET earlier_cost_micros = 1000000             | doesn't lead to the invoices' root
+            2 | invoices-    | ALTER TABLE t ADD discount BIGINT DEFAULT 50           | has other columns than its table
+            2 | adjustments- | UPDATE t SET evidence = replace(evidence, '[', '[9, ') | is not the evidence that was sealed
+            2 | attempts-    | UPDATE t SET cost_micros = 0                           | files that the seal names
+            2 | attempts.    | INSERT INTO t (position, cost_micros) VALUES (1, 99)   | empty/attempts.parquet is not empty
+            2 | verdicts.    | ALTER TABLE t ALTER position TYPE FLOAT                | has other columns than an archive file
+            1 | adjustments- | UPDATE t SET evidence = replace(evidence, ' 2 ', ' 3 ') | doesn't follow from the entries
+            1 | adjustments- | INSERT INTO t VALUES (1, 1, 1, 1, 0, 'invented')       | doesn't follow from the entries
+            1 | lines-       | INSERT INTO t SELECT t.* REPLACE (0 AS clicks, 0 AS voided, sign AS cost_micros) \
+                               FROM t, (VALUES (1), (-1)) signs (sign)                | has a repeated or empty line
             """)
-    void catchesAForgeryWithMatchingChecksums(String table, String change, String message, @TempDir Path forged)
+    void catchesAForgeryWithMatchingChecksums(int format, String files, String change, String message, @TempDir Path temporary)
             throws IOException {
-        Path export = folder.resolve(LONG_DAY);
-        String checksums = Files.readString(export.resolve("SHA256SUMS"));
-        for (Path file : files(export)) {
-            Path copy = forged.resolve(export.relativize(file));
-            Files.createDirectories(copy.getParent());
-            if (file.getFileName().toString().startsWith(table + "-")) {
-                sql(
-                        LONG_DAY,
-                        "CREATE TABLE t AS FROM '%s'; UPDATE t SET %s; COPY t TO '%s'; SELECT 1"
-                                .formatted(file, change, copy));
-                String name = "  " + export.relativize(file);
-                checksums = checksums.replace(Hashing.of(file) + name, Hashing.of(copy) + name);
-            } else {
-                Files.copy(file, copy);
+        ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        assertFails(message, (format == 1 ? forged.asFormat1() : forged).change(files, change).verify());
+    }
+
+    @Test
+    void passesAnHonestExportOfFormat1WithEvidence(@TempDir Path temporary) throws IOException {
+        assertThat(ForgedExport.copy(folder.resolve(LONG_DAY), temporary).asFormat1().verify().succeeded().out())
+                .contains("4 adjustments");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"click-3/attempts-1.parquet", "empty/attempts-1.parquet", "ledger-3/lines-00000.parquet", "README.txt"})
+    void refusesAFileThatTheSealHasNoPlaceFor(String name, @TempDir Path temporary) throws IOException {
+        ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        Files.createDirectories(temporary.resolve(name).getParent());
+        Files.copy(forged.named("attempts-").getFirst(), temporary.resolve(name));
+        assertFails(name + " is not listed", temporary);
+        assertFails(name + " is no part of the sealed period", forged.verify());
+    }
+
+    @Test
+    void refusesALinkedFolder(@TempDir Path temporary) throws IOException {
+        ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        Files.createSymbolicLink(temporary.resolve("click-3"), temporary.resolve("click-0"));
+        assertFails("is not listed", temporary);
+    }
+
+    /** A query that filters by the column would skip these rows. */
+    @Test
+    void refusesFalseStatistics(@TempDir Path temporary) throws IOException {
+        ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        Path file = forged.named("lines-").getFirst();
+        byte[] bytes = Files.readAllBytes(file);
+        ByteBuffer numbers = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        long largest = Long.parseLong(sql(LONG_DAY, "SELECT max(advertiser_id) FROM '" + file + "'").getFirst());
+        for (int at = bytes.length - 8 - numbers.getInt(bytes.length - 8); at < bytes.length - 16; at++) {
+            if (bytes[at - 1] == Long.BYTES && numbers.getLong(at) == largest) {
+                numbers.putLong(at, largest - 1);
             }
         }
-        Files.writeString(forged.resolve("SHA256SUMS"), checksums);
-        assertFails(message, forged);
+        Files.write(file, bytes);
+        assertFails("has false statistics for advertiser_id", forged.verify());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            UPDATE t SET source = 'pub-2' WHERE click_id = 'c9'   | doesn't hold the rows that the log had
+            UPDATE t SET click_id = 'c0' WHERE click_id <> 'c0'   | whose click_id belongs to another shard
+            """)
+    void refusesAWrongArchiveEvenIfTheSealNamesItsFiles(String change, String message, @TempDir Path temporary) throws IOException {
+        ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        assertFails(message, forged.change("attempts-", change).resealArchive().verify());
+    }
+
+    @Test
+    void refusesExportsWithDifferentCopiesOfASharedFile(@TempDir Path temporary) throws IOException {
+        ForgedExport forged = ForgedExport.copy(folder.resolve(NEXT_DAY), temporary).change("attempts-", "SELECT 1").resealArchive();
+        forged.verify().succeeded();
+        assertFails("differs from the same segment in the export of " + LONG_DAY, forged.verify(folder.resolve(LONG_DAY)));
     }
 
     @ParameterizedTest
@@ -251,12 +306,6 @@ class SealAndAuditTest {
         return LongStream.of(figures).boxed().toList();
     }
 
-    private static List<Path> files(Path export) throws IOException {
-        try (Stream<Path> paths = Files.walk(export)) {
-            return paths.filter(Files::isRegularFile).toList();
-        }
-    }
-
     /** How many such attempts were stored. On a slow machine a request is sent again, and stored twice. */
     private static long archived(String day, String condition) {
         long count = Long.parseLong(sql(day, "SELECT count(*) FROM 'click-*/attempts-*.parquet' WHERE " + condition)
@@ -279,7 +328,10 @@ class SealAndAuditTest {
     }
 
     private static void assertFails(String message, Object... arguments) {
-        Command verify = clickledger("verify", arguments);
+        assertFails(message, clickledger("verify", arguments));
+    }
+
+    private static void assertFails(String message, Command verify) {
         assertThat(verify.out()).isEmpty();
         assertThat(verify.err()).contains(message).hasLineCount(1);
         assertThat(verify.exitCode()).isEqualTo(1);

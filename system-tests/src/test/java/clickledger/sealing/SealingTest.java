@@ -1,5 +1,6 @@
 package clickledger.sealing;
 
+import clickledger.core.model.ClickRules;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -95,8 +96,19 @@ class SealingTest {
         cluster.ledgerClicks[0] = 7;
         advanceTo(CUT_MS);
         assertThat(status().state()).isEqualTo(State.CLOSING);
-        assertThat(status().waitingFor()).singleElement().asString().contains("ledger-0 has other sums on node");
+        assertThat(status().waitingFor()).singleElement().asString().contains("ledger-0 has other sums on");
         assertThat(cluster.answered).noneMatch(Sealing.Adjust.class::isInstance);
+    }
+
+    @Test
+    void sealsOnlyARootThatTwoReplicasAgreeOn() {
+        Arrays.setAll(cluster.invoicesRoots, node -> "root of " + node);
+        advanceTo(CUT_MS);
+        assertThat(status().waitingFor()).singleElement().asString().contains("ledger-0 has other invoices on node");
+
+        cluster.invoicesRoots[2] = cluster.invoicesRoots[0];
+        cluster.loop.run(60_000);
+        assertThat(status().seal().ledgers().getFirst().invoicesRoot()).isEqualTo("root of 0");
     }
 
     @Test
@@ -124,15 +136,18 @@ class SealingTest {
         byte[] document = SealDocument.bytes(SPEC, status().seal());
         assertThat(Hashing.of(document)).isEqualTo(status().seal().hash());
         assertThat(new String(document, UTF_8)).isEqualTo("""
-                {"format":1,"cluster_id":"test","period":"2027-07-01","zone":"Z","start_ms":1814400000000,\
+                {"format":2,"cluster_id":"test","period":"2027-07-01","zone":"Z","start_ms":1814400000000,\
                 "end_ms":1814486400000,"cut_ms":1814490000000,"currency":"USD","currency_digits":2,"clicks":5,\
-                "cost_micros":500,"recount":{"attempts":5,"invalid":0,"duplicates":0,"conflicts":0,"voided":0,\
+                "cost_micros":500,"rules_version":%d,"series":"test","gaps":[],\
+                "recount":{"attempts":5,"invalid":0,"duplicates":0,"conflicts":0,"voided":0,\
                 "prior_period_clicks":0,"prior_period_cost_micros":0,"unmatched_verdicts":0,"adjustments":0,\
                 "adjusted_clicks":0,"adjusted_cost_micros":0},"click_shards":[{"cut_position":5,"files":1,\
-                "files_sha256":"f","attempt_segments":[[0,0]],"verdict_segments":[]}],"ledger_shards":[{\
-                "chain_head":"c","clicks":5,"cost_micros":500,"invoices":1,"first_invoice_number":1}],\
+                "files_sha256":"f","attempt_segments":[[0,0]],"verdict_segments":[],\
+                "rows_digest_from":0,"rows_digest":"0000000000000007"}],"ledger_shards":[{\
+                "chain_head":"c","clicks":5,"cost_micros":500,"invoices":1,"first_invoice_number":1,\
+                "invoices_root":"r","evidence_sha256":"e"}],\
                 "previous_seal_hash":"0000000000000000000000000000000000000000000000000000000000000000"}
-                """);
+                """.formatted(ClickRules.VERSION));
     }
 
     private void advanceTo(long nowMs) {

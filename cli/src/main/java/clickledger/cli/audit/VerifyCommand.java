@@ -1,5 +1,7 @@
 package clickledger.cli.audit;
 
+import clickledger.recount.audit.SealedPeriod;
+import java.time.Instant;
 import clickledger.cli.api.Output;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Limits;
@@ -52,18 +54,14 @@ public final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Limits limits = new Limits(Runtime.getRuntime().availableProcessors(), (long) memoryMib << 20, SPILL_BYTES);
-        List<Verified> periods = new Verifier(limits, scratch).verify(folders);
-        String found = periods.getLast().sealHash();
-        if (sealHash != null && !sealHash.equalsIgnoreCase(found)) {
-            throw new BrokenArchiveException("seal.json", "has the hash " + found + ", not " + sealHash);
-        }
+        List<Verified> periods = new Verifier(limits, scratch).verify(folders, sealHash);
         output.report(new Report(periods), _ -> periods.forEach(this::print));
         return 0;
     }
 
     private void print(Verified period) {
         output.line(
-                "%s verified: %,d files, %,d attempts, %,d clicks, %,d micros, %,d invoices, %,d adjustments; seal %s",
+                "%s verified: %,d files, %,d attempts, %,d clicks, %,d micros, %,d invoices, %,d adjustments; series %s, seal %s",
                 period.period(),
                 period.files(),
                 period.attempts(),
@@ -71,6 +69,12 @@ public final class VerifyCommand implements Callable<Integer> {
                 period.costMicros(),
                 period.invoices(),
                 period.adjustments(),
+                period.series(),
                 period.sealHash());
+        for (SealedPeriod.Gap gap : period.gaps()) {
+            output.line(
+                    "%s follows a restore: it lacks whatever cluster %s confirmed from %s on. %s accepted that.",
+                    period.period(), gap.oldClusterId(), Instant.ofEpochMilli(gap.completeThroughMs()), gap.acceptedBy());
+        }
     }
 }

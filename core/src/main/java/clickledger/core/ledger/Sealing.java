@@ -120,6 +120,17 @@ public final class Sealing {
             Amounts adjusted,
             long invoices) {}
 
+    /**
+     * Hashes a closed period's invoices and evidence for its seal. Any replica that has closed the period answers from
+     * its own files. That may take many seconds; asking again joins the work.
+     */
+    @Format("ledger.hash-period")
+    public record HashPeriod(int period, long firstInvoiceNumber) implements Request<HashedPeriod> {}
+
+    /** The hashes are in hex. */
+    @Format("ledger.hashed-period")
+    public record HashedPeriod(ClosedPeriod closed, String invoicesRoot, String evidenceHash) {}
+
     /** A closed period's entries, for export. Any replica that has closed the period answers. */
     @Format("ledger.export-entries")
     public record ExportEntries(int period, Page page) implements Request<ExportedEntries> {

@@ -40,7 +40,7 @@ final class Adjuster {
     private final Waits waits;
     private final List<Recounter> recounters;
     private final List<Recounter> secondOpinions;
-    private int ledgerTurn;
+    private final LedgerPairs pairs;
 
     /** A scan of a large period takes minutes, but a lost message shouldn't: it doubles whenever it runs out. */
     private long timeoutMs = FIRST_TIMEOUT_MS;
@@ -49,6 +49,7 @@ final class Adjuster {
         this.context = context;
         this.period = period;
         this.waits = waits;
+        this.pairs = new LedgerPairs(context);
         this.recounters = recounters;
         this.secondOpinions = recounters.stream().map(Recounter::secondOpinion).toList();
     }
@@ -94,23 +95,11 @@ final class Adjuster {
 
     /** An adjustment reaches every replica, so it must not answer a miscount that only one of them has. */
     private CompletableFuture<?> confirmLedger(ShardId ledger, PartitionSums compared) {
-        List<Integer> serving =
-                context.shards().servingNodes(ledger).stream().sorted().toList();
-        if (serving.size() < (unreplicated() ? 1 : 2)) {
-            throw conflict("no second replica of " + ledger + " serves to confirm a difference");
-        }
-        ledgerTurn++;
-        List<Integer> pair =
-                List.of(serving.get(ledgerTurn % serving.size()), serving.get((ledgerTurn + 1) % serving.size()));
-        return each(
-                pair,
-                node -> context.shards()
-                        .callReplica(node, ledger, new SumPartitions(period), timeoutMs)
-                        .thenAccept(sums -> {
-                            if (!sums.equals(compared)) {
-                                throw conflict(ledger + " has other sums on node " + node + " than on its leader");
-                            }
-                        }));
+        return pairs.ask(ledger, new SumPartitions(period), "sums", timeoutMs).thenAccept(sums -> {
+            if (!sums.equals(compared)) {
+                throw conflict(ledger + " has other sums on two replicas than on its leader");
+            }
+        });
     }
 
     private CompletableFuture<Adjusted> write(ShardId ledger, SortedMap<WindowKey, Sides> windows, long basedOn) {

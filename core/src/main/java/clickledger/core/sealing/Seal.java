@@ -1,16 +1,22 @@
 package clickledger.core.sealing;
 
+import clickledger.core.io.Since;
 import clickledger.core.io.Format;
+import org.jspecify.annotations.Nullable;
+import clickledger.core.backup.Gap;
 import java.math.BigInteger;
 import java.util.List;
 
 /**
- * The final word on one period. Both totals include prior-period lines. Hashes are SHA-256 in lower-case hex.
+ * The final word on one period. Both totals include prior-period lines. Hashes are SHA-256 in lower-case hex. What
+ * may be null is null in the seals of 0.2.0, whose document has format 1.
  *
  * @param archives one for each click shard, in order
  * @param ledgers one for each ledger shard, in order
  * @param previousHash the hash of the seal before it; 64 zeros for the first
  * @param hash of its {@link SealDocument}
+ * @param rulesVersion the newest rules of counting that the recount knew
+ * @param gaps those of the restores that the period followed
  */
 @Format("seal")
 public record Seal(
@@ -26,7 +32,14 @@ public record Seal(
         List<ArchiveCut> archives,
         List<LedgerClose> ledgers,
         String previousHash,
-        String hash) {
+        String hash,
+ @Since(1) @Nullable Integer rulesVersion,
+ @Since(1) @Nullable List<Gap> gaps) {
+
+    /** Whether it has the hashes of the invoices and of the evidence. */
+    public boolean commitsToTables() {
+ return rulesVersion != null;
+}
 
     /**
      * What the recount read of one click shard.
@@ -35,9 +48,10 @@ public record Seal(
      * @param filesHash the hash of the list of the files that were read, by name, as {@code sha256sum} prints it
      * @param attempts the segments whose file of attempts, if they have one, is in that list
      * @param verdicts the same for verdicts
+     * @param rowsDigest the sum of the digests of the period's own segments, from the position {@code rowsDigestFrom} on
      */
     public record ArchiveCut(
-            long cutPosition, int files, String filesHash, List<Segments> attempts, List<Segments> verdicts) {}
+            long cutPosition, int files, String filesHash, List<Segments> attempts, List<Segments> verdicts, @Since(1) @Nullable Long rowsDigestFrom, @Since(1) @Nullable Long rowsDigest) {}
 
     /** A range of segment numbers, both ends included. */
     public record Segments(long first, long last) {
@@ -52,5 +66,5 @@ public record Seal(
      * @param firstInvoiceNumber the number of its first invoice; the others follow in advertiser order
      */
     public record LedgerClose(
-            String chainHead, long clicks, BigInteger costMicros, long invoices, long firstInvoiceNumber) {}
+            String chainHead, long clicks, BigInteger costMicros, long invoices, long firstInvoiceNumber, @Since(1) @Nullable String invoicesRoot, @Since(1) @Nullable String evidenceHash) {}
 }

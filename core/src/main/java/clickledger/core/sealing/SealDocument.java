@@ -1,5 +1,8 @@
 package clickledger.core.sealing;
 
+import clickledger.core.backup.Gap;
+import java.util.HexFormat;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.io.Sha256;
@@ -15,14 +18,12 @@ import tools.jackson.databind.node.ObjectNode;
  * These bytes never change for a given format.
  */
 public final class SealDocument {
-    private static final int FORMAT = 1;
-
     private SealDocument() {}
 
     public static byte[] bytes(ClusterSpec spec, Seal seal) {
         ObjectNode document = JsonNodeFactory.instance
                 .objectNode()
-                .put("format", FORMAT)
+                .put("format", seal.commitsToTables() ? 2 : 1)
                 .put("cluster_id", seal.clusterId())
                 .put("period", BillingCalendar.name(seal.period()))
                 .put("zone", spec.calendar().zone())
@@ -33,6 +34,10 @@ public final class SealDocument {
                 .put("currency_digits", spec.currencyDigits())
                 .put("clicks", seal.clicks())
                 .put("cost_micros", seal.costMicros());
+        if (seal.commitsToTables()) {
+            document.put("rules_version", seal.rulesVersion()).put("series", ClusterSpec.seriesOf(seal.clusterId()));
+            writeGaps(document.putArray("gaps"), Objects.requireNonNull(seal.gaps()));
+        }
         writeRecount(document.putObject("recount"), seal.recount());
         ArrayNode archives = document.putArray("click_shards");
         for (Seal.ArchiveCut cut : seal.archives()) {
@@ -42,15 +47,21 @@ public final class SealDocument {
                     .put("files_sha256", cut.filesHash());
             writeRanges(shard.putArray("attempt_segments"), cut.attempts());
             writeRanges(shard.putArray("verdict_segments"), cut.verdicts());
+            if (cut.rowsDigest() != null) {
+                shard.put("rows_digest_from", cut.rowsDigestFrom()).put("rows_digest", HexFormat.of().toHexDigits(cut.rowsDigest()));
+            }
         }
         ArrayNode ledgers = document.putArray("ledger_shards");
         for (Seal.LedgerClose close : seal.ledgers()) {
-            ledgers.addObject()
+            ObjectNode shard = ledgers.addObject()
                     .put("chain_head", close.chainHead())
                     .put("clicks", close.clicks())
                     .put("cost_micros", close.costMicros())
                     .put("invoices", close.invoices())
                     .put("first_invoice_number", close.firstInvoiceNumber());
+            if (seal.commitsToTables()) {
+                shard.put("invoices_root", close.invoicesRoot()).put("evidence_sha256", close.evidenceHash());
+            }
         }
         document.put("previous_seal_hash", seal.previousHash());
         return (document + "\n").getBytes(UTF_8);
@@ -72,6 +83,14 @@ public final class SealDocument {
                 .put("adjustments", recount.adjustments())
                 .put("adjusted_clicks", recount.adjustedClicks())
                 .put("adjusted_cost_micros", recount.adjustedCostMicros());
+    }
+
+    private static void writeGaps(ArrayNode into, List<Gap> gaps) {
+        gaps.forEach(gap -> into.addObject()
+                .put("old_cluster_id", gap.oldClusterId())
+                .put("complete_through_ms", gap.completeThroughMs())
+                .put("accepted_by", gap.acceptedBy())
+                .put("accepted_at_ms", gap.acceptedAtMs()));
     }
 
     private static void writeRanges(ArrayNode into, List<Seal.Segments> ranges) {

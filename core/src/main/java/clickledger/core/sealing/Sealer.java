@@ -1,5 +1,7 @@
 package clickledger.core.sealing;
 
+import clickledger.core.ledger.Sealing.HashedPeriod;
+import clickledger.core.ledger.Sealing.HashPeriod;
 import static clickledger.core.replica.Futures.each;
 
 import clickledger.core.backup.GapKeeper;
@@ -42,6 +44,7 @@ final class Sealer {
     private final List<ShardId> ledgers;
     private final List<Recounter> recounters;
     private final Adjuster adjuster;
+    private final LedgerPairs pairs;
     private boolean prepared;
     private boolean stopped;
 
@@ -57,6 +60,7 @@ final class Sealer {
         this.recounters = context.spec().shards(ShardId.Kind.CLICK).stream()
                 .map(shard -> new Recounter(context, shard, period, null))
                 .toList();
+        this.pairs = new LedgerPairs(context);
         this.adjuster = new Adjuster(context, period, waits, recounters);
     }
 
@@ -113,7 +117,20 @@ final class Sealer {
             });
         }
         return each(ledgers, ledger -> close(ledger, billed.get(ledger.index())))
-                .thenCompose(closed -> control.propose(Seals.of(context.spec(), period, recounts, closed, previous)));
+                .thenCompose(this::hash)
+                .thenCompose(hashed -> control.propose(Seals.of(context.spec(), period, recounts, hashed, gaps.gapsOf(period), previous)));
+    }
+
+    /** A seal is for good, so no hash in it rests on one replica. */
+    private CompletableFuture<List<HashedPeriod>> hash(List<ClosedPeriod> closes) {
+        List<Long> firstNumbers = Seals.firstInvoiceNumbers(closes, previous);
+        return each(ledgers, ledger -> pairs.ask(ledger, new HashPeriod(period, firstNumbers.get(ledger.index())), "invoices", LEDGER_TIMEOUT_MS)
+                .thenApply(hashed -> {
+                    if (!hashed.closed().equals(closes.get(ledger.index()))) {
+                        throw new Refusal(Refusal.Code.CONFLICT, ledger + " has other invoices on two replicas than on its leader");
+                    }
+                    return hashed;
+                }));
     }
 
     private CompletableFuture<ClosedPeriod> close(ShardId ledger, PartitionSums compared) {

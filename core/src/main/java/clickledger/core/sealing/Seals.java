@@ -1,5 +1,9 @@
 package clickledger.core.sealing;
 
+import java.util.stream.IntStream;
+import clickledger.core.model.ClickRules;
+import clickledger.core.backup.Gap;
+import clickledger.core.ledger.Sealing.HashedPeriod;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.Sealing.PartitionSum;
@@ -18,7 +22,9 @@ final class Seals {
     private Seals() {}
 
     static Seal of(
-            ClusterSpec spec, int period, List<Result> recounts, List<ClosedPeriod> closes, @Nullable Seal previous) {
+            ClusterSpec spec, int period, List<Result> recounts, List<HashedPeriod> hashed, List<Gap> gaps, @Nullable Seal previous) {
+        List<ClosedPeriod> closes = hashed.stream().map(HashedPeriod::closed).toList();
+        List<Long> firstNumbers = firstInvoiceNumbers(closes, previous);
         Reconciliation reconciliation = reconcile(recounts, closes);
         BillingCalendar calendar = spec.calendar();
         Function<String, Seal> withHash = hash -> new Seal(
@@ -32,24 +38,30 @@ final class Seals {
                 reconciliation.costMicros(),
                 reconciliation,
                 recounts.stream().map(Result::archive).toList(),
-                number(closes, previous),
+                IntStream.range(0, hashed.size()).mapToObj(shard -> close(hashed.get(shard), firstNumbers.get(shard))).toList(),
                 previous == null ? NO_PREVIOUS_HASH : previous.hash(),
-                hash);
+                hash,
+ ClickRules.VERSION,
+ gaps);
         return withHash.apply(SealDocument.hash(spec, withHash.apply("")));
     }
 
-    private static List<Seal.LedgerClose> number(List<ClosedPeriod> closes, @Nullable Seal previous) {
+    static List<Long> firstInvoiceNumbers(List<ClosedPeriod> closes, @Nullable Seal previous) {
         long next = previous == null
                 ? 1
                 : previous.ledgers().getLast().firstInvoiceNumber()
                         + previous.ledgers().getLast().invoices();
-        List<Seal.LedgerClose> ledgers = new ArrayList<>();
+        List<Long> numbers = new ArrayList<>();
         for (ClosedPeriod close : closes) {
-            ledgers.add(new Seal.LedgerClose(
-                    close.chainHead(), close.total().clicks(), close.total().costMicros(), close.invoices(), next));
+            numbers.add(next);
             next += close.invoices();
         }
-        return ledgers;
+        return numbers;
+    }
+
+    private static Seal.LedgerClose close(HashedPeriod hashed, long firstNumber) {
+        ClosedPeriod closed = hashed.closed();
+        return new Seal.LedgerClose(closed.chainHead(), closed.total().clicks(), closed.total().costMicros(), closed.invoices(), firstNumber, hashed.invoicesRoot(), hashed.evidenceHash());
     }
 
     private static Reconciliation reconcile(List<Result> recounts, List<ClosedPeriod> closes) {

@@ -57,6 +57,11 @@ final class ChainCheck {
         if (publish == null || publish.number() != entry.getLong(1)) {
             throw Export.wrong(shard, Table.ENTRIES, "has other entries than its publishes count");
         }
+        long windowStartMs = entry.getLong(4);
+        int minute = (int) (windowStartMs / 60_000);
+        if (minute * 60_000L != windowStartMs) {
+            throw Export.wrong(shard, Table.ENTRIES, "has a window that starts on no minute: " + windowStartMs);
+        }
         if (entriesHashed == 0) {
             hash(bytes.put(HexFormat.of().parseHex(head))
                     .putInt((int) export.seal().period().toEpochDay())
@@ -67,7 +72,7 @@ final class ChainCheck {
         BigInteger costMicros = (BigInteger) entry.getObject(8);
         hash(bytes.putLong(entry.getLong(2))
                 .putLong(entry.getLong(3))
-                .putInt((int) (entry.getLong(4) / 60_000))
+                .putInt(minute)
                 .put((byte) (entry.getInt(5) - 1))
                 .putLong(entry.getLong(6))
                 .putLong(entry.getLong(7))

@@ -1,5 +1,13 @@
 package clickledger.recount.audit;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.TreeSet;
+import java.util.Set;
+import java.nio.file.FileVisitOption;
+import clickledger.recount.SegmentFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import clickledger.recount.BrokenArchiveException;
@@ -16,7 +24,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** An exported period whose files are exactly those of its list of checksums. */
+/** An exported period whose files are exactly those of its list of checksums, and have names that its seal allows. */
 final class Export {
     static final String SEAL = "seal.json";
     static final String CHECKSUMS = "SHA256SUMS";
@@ -28,23 +36,29 @@ final class Export {
     private final SortedMap<String, String> hashes = new TreeMap<>();
     private final SealedPeriod seal;
 
-    Export(Path folder) throws IOException {
+    Export(Path folder, int threads) throws IOException {
         this.folder = folder;
         readChecksums();
-        hashes.entrySet().parallelStream().forEach(file -> check(file.getKey(), file.getValue()));
-        try (Stream<Path> paths = Files.walk(folder.toRealPath())) {
-            Path root = folder.toRealPath();
-            for (String name :
-                    paths.map(path -> root.relativize(path).toString()).toList()) {
-                if ((name.endsWith(".parquet") || name.equals(SEAL)) && !hashes.containsKey(name)) {
-                    throw new BrokenArchiveException(name, "is not listed in " + CHECKSUMS);
-                }
-            }
+        checkHashes(threads);
+        // A reader's patterns follow links, and a tool may act on a file of any name.
+        try (Stream<Path> paths = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+            paths.filter(path -> !Files.isDirectory(path))
+                    .map(path -> folder.relativize(path).toString())
+                    .filter(name -> !hashes.containsKey(name) && !name.equals(CHECKSUMS))
+                    .findFirst()
+                    .ifPresent(name -> {
+                        throw new BrokenArchiveException(name, "is not listed in " + CHECKSUMS);
+                    });
         }
         if (!hashes.containsKey(SEAL)) {
             throw new BrokenArchiveException(SEAL, "is missing");
         }
         seal = SealedPeriod.parse(Files.readAllBytes(folder.resolve(SEAL)));
+        checkNames();
+    }
+
+    static String emptyFile(SegmentFiles.Kind kind) {
+        return "empty/" + kind.label() + ".parquet";
     }
 
     static String clickFolder(int shard) {
@@ -84,15 +98,56 @@ final class Export {
         return found;
     }
 
-    /** SQL for the rows of one ledger shard's table. */
-    String table(int shard, Table table) {
+    /** The names of the files of one ledger shard's table. */
+    List<String> parts(int shard, Table table) {
         String prefix = tablePrefix(shard, table);
-        List<Path> parts =
-                under(prefix).keySet().stream().map(rest -> path(prefix + rest)).toList();
+        List<String> parts = under(prefix).keySet().stream().map(rest -> prefix + rest).toList();
         if (parts.isEmpty()) {
             throw wrong(shard, table, "is missing");
         }
-        return Database.parquet(parts);
+        return parts;
+    }
+
+    /** SQL for the rows of one ledger shard's table. */
+    String table(int shard, Table table) {
+        return Database.parquet(parts(shard, table).stream().map(this::path).toList());
+    }
+
+    /** The other checks cover the contents of exactly these files. */
+    private void checkNames() {
+        Set<String> unknown = new TreeSet<>(hashes.keySet());
+        unknown.remove(SEAL);
+        for (SegmentFiles.Kind kind : SegmentFiles.Kind.values()) {
+            if (!unknown.remove(emptyFile(kind))) {
+                throw new BrokenArchiveException(emptyFile(kind), "is missing");
+            }
+        }
+        for (int shard = 0; shard < seal.clickShards().size(); shard++) {
+            String prefix = clickFolder(shard);
+            unknown.removeIf(name -> name.startsWith(prefix));
+        }
+        for (int shard = 0; shard < seal.ledgerShards().size(); shard++) {
+            for (Table table : Table.values()) {
+                int numberAt = tablePrefix(shard, table).length();
+                parts(shard, table).stream()
+                        .filter(name -> name.substring(numberAt).matches("\\d+\\.parquet"))
+                        .forEach(unknown::remove);
+            }
+        }
+        if (!unknown.isEmpty()) {
+            throw new BrokenArchiveException(unknown.iterator().next(), "is no part of the sealed period");
+        }
+    }
+
+    private void checkHashes(int threads) {
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads, Thread.ofPlatform().name("verify-", 0).factory())) {
+            hashes.entrySet().stream()
+                    .map(file -> CompletableFuture.runAsync(() -> check(file.getKey(), file.getValue()), pool))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
     }
 
     private void readChecksums() throws IOException {

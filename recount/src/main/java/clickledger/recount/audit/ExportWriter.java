@@ -3,10 +3,10 @@ package clickledger.recount.audit;
 import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.Database;
-import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
 import clickledger.recount.SegmentFiles;
+import clickledger.recount.Hashing;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -65,7 +65,7 @@ public final class ExportWriter implements AutoCloseable {
             try (Database database = new Database(CONVERSION, scratch.resolve(stem))) {
                 database.set("text", Database.pattern(text));
                 database.execute("SET preserve_insertion_order = true; CREATE TABLE part (" + table.definition() + ")");
-                database.execute("COPY part FROM ${text} (FORMAT csv, HEADER, AUTO_DETECT false)");
+                database.execute("COPY part FROM ${text} (FORMAT csv, HEADER, AUTO_DETECT false, ALLOW_QUOTED_NULLS false)");
                 save(
                         database,
                         "part",
@@ -79,7 +79,7 @@ public final class ExportWriter implements AutoCloseable {
         // SQL that names files by a pattern fails if none matches, so there is always one of each kind.
         try (Database database = new Database(CONVERSION, scratch.resolve("spill"))) {
             for (SegmentFiles.Kind kind : SegmentFiles.Kind.values()) {
-                save(database, kind.noRows(), "empty/" + kind.label() + ".parquet");
+                save(database, kind.noRows(), Export.emptyFile(kind));
             }
         }
         Files.writeString(folder.resolve(Export.CHECKSUMS), Hashing.list(hashes));
@@ -99,7 +99,7 @@ public final class ExportWriter implements AutoCloseable {
     private void save(Database database, String rows, String name) throws IOException {
         Path file = create(name);
         database.set("file", Database.literal(file));
-        database.execute("COPY " + rows + " TO ${file} (FORMAT parquet, COMPRESSION zstd)");
+        database.execute("COPY " + rows + " TO ${file} (FORMAT parquet, COMPRESSION zstd, WRITE_BLOOM_FILTER false)");
         hashes.put(name, Hashing.of(file));
     }
 

@@ -1,9 +1,11 @@
 package clickledger.recount.audit;
 
+import java.util.HashSet;
+import java.util.Set;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
-import clickledger.recount.Hashing;
 import clickledger.recount.SegmentFiles;
+import clickledger.recount.Hashing;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -13,8 +15,6 @@ import java.util.regex.Pattern;
 
 /** Rebuilds one click shard's manifest from the exported files themselves, so that nothing but the seal is believed. */
 final class ExportedArchive {
-    private static final Pattern NAME = Pattern.compile("(attempts|verdicts)-.*-(\\d{10})-[0-9a-f]+\\.parquet");
-
     private ExportedArchive() {}
 
     static List<SegmentFiles> segments(Export export, int shard, Database database) {
@@ -29,6 +29,13 @@ final class ExportedArchive {
             return List.of();
         }
         List<String> names = List.copyOf(hashes.keySet());
+        Set<String> stems = new HashSet<>();
+        for (String name : names) {
+            boolean named = name.matches("(attempts|verdicts)-click-" + shard + "-\\d{10}-[0-9a-f]+\\.parquet");
+            if (!named || !stems.add(stem(name))) {
+                throw new BrokenArchiveException(folder + name, "is not named like a file of the archive");
+            }
+        }
         database.set(
                 "rows",
                 Database.parquet(
@@ -39,14 +46,10 @@ final class ExportedArchive {
                 FROM ${rows} GROUP BY file_index
                 """, row -> {
             String name = names.get(row.getInt(1));
-            Matcher parts = NAME.matcher(name);
-            if (!parts.matches()) {
-                throw new BrokenArchiveException(folder + name, "is not named like a file of the archive");
-            }
             SegmentFiles.File file = new SegmentFiles.File(folder + name, Objects.requireNonNull(hashes.get(name)));
-            boolean attempts = parts.group(1).equals("attempts");
+            boolean attempts = name.startsWith("attempts");
             SegmentFiles half = new SegmentFiles(
-                    Long.parseLong(parts.group(2)),
+                    Long.parseLong(stem(name).substring(stem(name).lastIndexOf('-') + 1)),
                     row.getLong(2),
                     row.getLong(3),
                     row.getLong(4),
@@ -62,6 +65,11 @@ final class ExportedArchive {
                     folder, "ends at position " + last.endPosition() + ", but its cut is at " + sealed.cutPosition());
         }
         return List.copyOf(segments.values());
+    }
+
+    /** A file's name without its hash, which leaves the kind, the shard and the segment. */
+    static String stem(String name) {
+        return name.substring(0, name.lastIndexOf('-'));
     }
 
     private static SegmentFiles join(SegmentFiles one, SegmentFiles other) {

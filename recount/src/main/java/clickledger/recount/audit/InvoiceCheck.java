@@ -1,5 +1,6 @@
 package clickledger.recount.audit;
 
+import clickledger.recount.ShardShare;
 import clickledger.recount.Database;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -26,8 +27,9 @@ final class InvoiceCheck {
     void run(Database database) {
         database.set("invoices", export.table(shard, Table.INVOICES));
         database.set("lines", export.table(shard, Table.LINES));
+        checkLines(database);
         database.stream("""
-                SELECT advertiser_id, number, i.clicks, i.cost_micros, earlier_cost_micros, amount_due, rounding_micros,
+                SELECT i.* REPLACE (advertiser_id AS advertiser_id),
                     coalesce(i.clicks = l.clicks AND i.voided = l.voided AND i.cost_micros = l.cost_micros, false) AS sums
                 FROM ${invoices} i FULL JOIN (
                     SELECT advertiser_id, sum(clicks) AS clicks, sum(voided) AS voided, sum(cost_micros) AS cost_micros
@@ -39,6 +41,19 @@ final class InvoiceCheck {
                 || !costMicros.toBigInteger().equals(sealed.costMicros())) {
             throw Export.wrong(shard, Table.INVOICES, "doesn't add up to the totals in the seal");
         }
+    }
+
+    /** Lines that repeat or bill nothing would leave every sum as it is. */
+    private void checkLines(Database database) {
+        database.query("""
+                SELECT advertiser_id, ad_id FROM ${lines} GROUP BY advertiser_id, ad_id, service_period
+                HAVING count(*) > 1 OR bool_or(clicks = 0 AND voided = 0 AND cost_micros = 0) LIMIT 1
+                """, row -> {
+            throw Export.wrong(
+                    shard,
+                    Table.LINES,
+                    "has a repeated or empty line for advertiser " + row.getLong(1) + ", ad " + row.getLong(2));
+        });
     }
 
     /** An advertiser who has an invoice in both periods carries the earlier one's total into the later one. */
@@ -59,6 +74,17 @@ final class InvoiceCheck {
                 invoice.getLong("number") == sealed.firstInvoiceNumber() + invoices,
                 invoice,
                 "is numbered out of turn");
+        require(
+                new ShardShare(shard, export.seal().ledgerShards().size()).holdsAdvertiser(invoice.getLong("advertiser_id")),
+                invoice,
+                "belongs to another shard");
+        // The files of 0.2.0 end before these two columns.
+        require(
+                invoice.getMetaData().getColumnCount() < Table.INVOICES.columns().size()
+                        || (invoice.getString("series").equals(export.seal().series())
+                                && invoice.getString("salt").matches(export.seal().commitsToTables() ? "[0-9a-f]{64}" : "")),
+                invoice,
+                "has another series than its seal, or a strange salt");
         BigDecimal cost = invoice.getBigDecimal("cost_micros");
         BigDecimal earlier = invoice.getBigDecimal("earlier_cost_micros");
         BigDecimal due = minorUnits(earlier.add(cost)).subtract(minorUnits(earlier));

@@ -1,5 +1,7 @@
 package clickledger.recount.audit;
 
+import java.util.HexFormat;
+import clickledger.recount.ShardShare;
 import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.BrokenArchiveException;
@@ -9,7 +11,6 @@ import clickledger.recount.Limits;
 import clickledger.recount.PeriodRecount;
 import clickledger.recount.Scratch;
 import clickledger.recount.SegmentFiles;
-import clickledger.recount.ShardShare;
 import clickledger.recount.Totals;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -43,13 +44,9 @@ final class RecountCheck {
     }
 
     void recount(int shard, List<SegmentFiles> segments) {
-        try (PeriodRecount recount = new PeriodRecount(
-                seal.borders(),
-                new ShardShare(shard, seal.clickShards().size()),
-                export::path,
-                limits,
-                scratch.resolve("work"))) {
+        try (PeriodRecount recount = new PeriodRecount(seal.borders(), new ShardShare(shard, seal.clickShards().size()), export::path, limits, scratch.resolve("work"))) {
             recount.advance(_ -> segments, seal.cutMs());
+            checkDigest(shard, recount);
             total = recount.partitions().values().stream().reduce(total, Totals::plus);
             prior = prior.plus(recount.priorPeriods());
             counts = counts.plus(recount.counts());
@@ -62,6 +59,14 @@ final class RecountCheck {
                         + "::DECIMAL(38,0) FROM lines) TO ${file} (FORMAT parquet)");
                 recountedLines.add(file);
             });
+        }
+    }
+
+    private void checkDigest(int shard, PeriodRecount recount) {
+        SealedPeriod.ClickShard sealed = seal.clickShards().get(shard);
+        Long fromPosition = sealed.rowsDigestFrom();
+        if (fromPosition != null && !HexFormat.of().toHexDigits(recount.rowsDigest(fromPosition)).equals(sealed.rowsDigest())) {
+            throw new BrokenArchiveException(Export.clickFolder(shard), "doesn't hold the rows that the log had");
         }
     }
 

@@ -1,5 +1,6 @@
 package clickledger.recount.audit;
 
+import org.jspecify.annotations.Nullable;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.PeriodBorders;
 import java.math.BigInteger;
@@ -9,8 +10,10 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/** What an export's {@code seal.json} says. */
+/** What an export's {@code seal.json} says. Format 1 lacks what may be null. */
 public record SealedPeriod(
+        int format,
+        @Nullable Integer rulesVersion,
         String clusterId,
         LocalDate period,
         String zone,
@@ -22,6 +25,7 @@ public record SealedPeriod(
         long clicks,
         BigInteger costMicros,
         Recount recount,
+        @Nullable List<Gap> gaps,
         List<ClickShard> clickShards,
         List<LedgerShard> ledgerShards,
         String previousSealHash) {
@@ -39,12 +43,27 @@ public record SealedPeriod(
             long adjustedClicks,
             BigInteger adjustedCostMicros) {}
 
-    public record ClickShard(long cutPosition, int files, String filesSha256) {}
+    /** The cluster was restored from a backup, and lacks what the old one confirmed from {@code completeThroughMs} on. */
+    public record Gap(String oldClusterId, long completeThroughMs, String acceptedBy, @Nullable Long acceptedAtMs) {}
+
+    public record ClickShard(
+            long cutPosition,
+            int files,
+            String filesSha256,
+            @Nullable Long rowsDigestFrom,
+            @Nullable String rowsDigest) {}
 
     public record LedgerShard(
-            String chainHead, long clicks, BigInteger costMicros, long invoices, long firstInvoiceNumber) {}
+            String chainHead,
+            long clicks,
+            BigInteger costMicros,
+            long invoices,
+            long firstInvoiceNumber,
+            @Nullable String invoicesRoot,
+            @Nullable String evidenceSha256) {}
 
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
+    private static final int SERIES_LENGTH = 8;
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
@@ -52,14 +71,24 @@ public record SealedPeriod(
     public static SealedPeriod parse(byte[] document) {
         try {
             int format = JSON.readTree(document).path("format").asInt(0);
-            if (format != FORMAT) {
+            if (format < 1 || format > FORMAT) {
                 throw new BrokenArchiveException(
-                        Export.SEAL, "has format " + format + ", and this release reads " + FORMAT);
+                        Export.SEAL, "has format " + format + ", and this release reads 1 to " + FORMAT);
             }
             return JSON.readValue(document, SealedPeriod.class);
         } catch (JacksonException e) {
             throw new BrokenArchiveException(Export.SEAL, "is no seal: " + e.getOriginalMessage());
         }
+    }
+
+    /** Whether its hash fixes the invoices and the evidence themselves, and not only what they must add up to. */
+    public boolean commitsToTables() {
+        return format >= 2;
+    }
+
+    /** The series of its invoices' numbers. */
+    public String series() {
+        return clusterId.substring(0, Math.min(SERIES_LENGTH, clusterId.length()));
     }
 
     PeriodBorders borders() {

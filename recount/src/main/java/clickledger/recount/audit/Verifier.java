@@ -1,5 +1,8 @@
 package clickledger.recount.audit;
 
+import clickledger.recount.Hashing;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
 import clickledger.recount.Limits;
@@ -14,16 +17,23 @@ import java.util.List;
 
 /** Checks exported periods with no cluster. It changes nothing in them, and needs no right to. */
 public final class Verifier {
-    /** A period that passed every check. */
+    /**
+     * A period that passed every check.
+     *
+     * @param gaps the restores that the period followed
+     */
     public record Verified(
             LocalDate period,
             String sealHash,
+            int sealFormat,
+            String series,
             int files,
             long attempts,
             long clicks,
             BigInteger costMicros,
             long invoices,
-            long adjustments) {}
+            long adjustments,
+            List<SealedPeriod.Gap> gaps) {}
 
     private final Limits limits;
     private final Path scratchParent;
@@ -36,18 +46,27 @@ public final class Verifier {
     /**
      * Checks each export, and that each follows the one before it.
      *
+     * @param lastSealHash what the hash of the last export's seal must be, if that is known
      * @throws BrokenArchiveException at the first thing that is wrong
      */
-    public List<Verified> verify(List<Path> folders) throws IOException {
+    public List<Verified> verify(List<Path> folders, @Nullable String lastSealHash) throws IOException {
+        if (lastSealHash != null) {
+            String found = Hashing.of(folders.getLast().resolve(Export.SEAL));
+            if (!found.equalsIgnoreCase(lastSealHash)) {
+                throw new BrokenArchiveException(Export.SEAL, "has the hash " + found + ", not " + lastSealHash);
+            }
+        }
         List<Verified> verified = new ArrayList<>();
+        SharedFiles shared = new SharedFiles();
         Export previous = null;
         for (Path folder : folders) {
-            Export export = new Export(folder);
+            Export export = new Export(folder, limits.threads());
             try (Scratch scratch = new Scratch(scratchParent)) {
                 verified.add(verify(export, scratch));
                 if (previous != null) {
                     checkFollows(previous, export, scratch);
                 }
+                shared.add(export);
             }
             previous = export;
         }
@@ -56,6 +75,9 @@ public final class Verifier {
 
     private Verified verify(Export export, Scratch scratch) {
         SealedPeriod seal = export.seal();
+        try (Database database = open(scratch)) {
+            new ShapeCheck(export, database).run();
+        }
         RecountCheck recount = new RecountCheck(export, limits, scratch);
         for (int shard = 0; shard < seal.clickShards().size(); shard++) {
             List<SegmentFiles> segments;
@@ -71,6 +93,10 @@ public final class Verifier {
             for (int shard = 0; shard < seal.ledgerShards().size(); shard++) {
                 new ChainCheck(export, shard).run(database);
                 new InvoiceCheck(export, shard).run(database);
+                if (seal.commitsToTables()) {
+                    new InvoiceRootCheck(export, shard).run(database);
+                }
+                new EvidenceCheck(export, shard).run(database);
                 requireNumber(seal.ledgerShards().get(shard), first + invoices);
                 invoices += seal.ledgerShards().get(shard).invoices();
             }
@@ -78,12 +104,15 @@ public final class Verifier {
         return new Verified(
                 seal.period(),
                 export.sealHash(),
+seal.format(),
+seal.series(),
                 export.files(),
                 seal.recount().attempts(),
                 seal.clicks(),
                 seal.costMicros(),
                 invoices,
-                seal.recount().adjustments());
+                seal.recount().adjustments(),
+Objects.requireNonNullElse(seal.gaps(), List.of()));
     }
 
     private void checkFollows(Export earlier, Export later, Scratch scratch) {

@@ -1,5 +1,8 @@
 package clickledger.server.audit;
 
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
@@ -33,7 +36,19 @@ import org.jspecify.annotations.Nullable;
 public final class AuditRoutes {
     private static final long PIECE_TIMEOUT_MS = 30_000;
     private static final String PARQUET = "application/vnd.apache.parquet";
+    private static final int FORMATTING_THREADS = 2;
+    private static final int MAX_WAITING_PAGES = 64;
 
+    private final ThreadPoolExecutor formatting = new ThreadPoolExecutor(
+            FORMATTING_THREADS,
+            FORMATTING_THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(MAX_WAITING_PAGES),
+            Thread.ofPlatform().name("export-", 0).daemon().factory(),
+            (_, _) -> {
+                throw new Refusal(Refusal.Code.OVERLOADED, "too many pages are being exported; ask again soon");
+            });
     private final NodeServices node;
     private final SealCache seals;
 
@@ -54,6 +69,7 @@ public final class AuditRoutes {
     public AuditRoutes(NodeServices node, SealCache seals) {
         this.node = node;
         this.seals = seals;
+        formatting.allowCoreThreadTimeOut(true);
     }
 
     public List<Route> routes() {
@@ -154,7 +170,7 @@ public final class AuditRoutes {
                 .orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "an export has no such table"));
         Page page = new Page(call.limit(), call.optionalText("cursor"));
         return seals.of(call.period("period"))
-                .thenCompose(seal -> new AuditTables(node, seal, shard).read(table, page))
+                .thenCompose(seal -> new AuditTables(node, seal, shard, formatting).read(table, page))
                 .thenApply(rows -> new TableRows(table.columns(), rows.rows(), rows.nextCursor()));
     }
 

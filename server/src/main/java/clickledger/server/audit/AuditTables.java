@@ -1,5 +1,8 @@
 package clickledger.server.audit;
 
+import clickledger.core.ledger.InvoiceTree;
+import clickledger.core.model.ClusterSpec;
+import java.util.concurrent.Executor;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.ExportedRows;
 import clickledger.core.ledger.InvoiceReads;
@@ -21,7 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One ledger shard's part of a sealed period, as rows in the order of {@link Table#columns}. */
-record AuditTables(NodeServices node, Seal seal, ShardId shard) {
+record AuditTables(NodeServices node, Seal seal, ShardId shard, Executor formatting) {
     record Rows(List<List<String>> rows, @Nullable String nextCursor) {}
 
     CompletableFuture<Rows> read(Table table, Page page) {
@@ -52,13 +55,13 @@ record AuditTables(NodeServices node, Seal seal, ShardId shard) {
                         delta.costMicros()));
             }
             return new Rows(rows, answer.nextCursor());
-        });
+        }, formatting);
     }
 
     private CompletableFuture<Rows> chain(Page page, Function<Publish, Stream<List<String>>> rowsOf) {
         return node.ask(shard, new Sealing.ExportChain(seal.period(), page))
                 .thenApplyAsync(answer ->
-                        new Rows(answer.publishes().stream().flatMap(rowsOf).toList(), answer.nextCursor()));
+                        new Rows(answer.publishes().stream().flatMap(rowsOf).toList(), answer.nextCursor()), formatting);
     }
 
     private Stream<List<String>> link(Publish publish) {
@@ -92,9 +95,11 @@ record AuditTables(NodeServices node, Seal seal, ShardId shard) {
                                         invoice.total().costMicros(),
                                         invoice.priorMicros(),
                                         invoice.amountDue(),
-                                        invoice.roundingMicros()))
+                                        invoice.roundingMicros(),
+ ClusterSpec.seriesOf(seal.clusterId()),
+ seal.commitsToTables() ? InvoiceTree.salt(node.spec(), seal.clusterId(), invoice) : ""))
                                 .toList(),
-                        answer.nextCursor()));
+                        answer.nextCursor()), formatting);
     }
 
     private CompletableFuture<Rows> lines(Page page) {
@@ -109,7 +114,7 @@ record AuditTables(NodeServices node, Seal seal, ShardId shard) {
                                         line.total().voided(),
                                         line.total().costMicros()))
                                 .toList(),
-                        answer.nextCursor()));
+                        answer.nextCursor()), formatting);
     }
 
     private static List<String> row(Object... values) {

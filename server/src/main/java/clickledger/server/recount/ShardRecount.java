@@ -34,6 +34,7 @@ final class ShardRecount implements AutoCloseable {
     private final int period;
     private final PeriodRecount recount;
     private final ManifestWindow window;
+    private final long firstStampMs;
     private final long cutMs;
     private final Consumer<String> reportDamage;
 
@@ -43,6 +44,7 @@ final class ShardRecount implements AutoCloseable {
         ShardShare shard = new ShardShare(id.index(), spec.clickShards());
         PeriodBorders borders =
                 new PeriodBorders(calendar.startMs(period), calendar.startMs(period + 1), calendar.graceMs());
+        this.firstStampMs = borders.firstStampMs();
         this.cutMs = borders.cutMs();
         this.reportDamage = name -> archives.reportDamage(id, name);
         this.window = new ManifestWindow(archives, id, spec, period);
@@ -78,6 +80,13 @@ final class ShardRecount implements AutoCloseable {
                 .forEach((partition, sum) -> partitions.add(new PartitionSum(partition, amounts(sum), sum.digest())));
         Counts counts = recount.counts();
         List<SegmentFiles> segments = window.segments();
+        long cutPosition = segments.isEmpty() ? 0 : segments.getLast().endPosition();
+        // The files that 0.2.0 listed come first, and have no digests.
+        long digestsFrom = segments.stream()
+                .filter(segment -> segment.lastStampMs() >= firstStampMs && segment.files().getFirst().rowsDigest() != null)
+                .mapToLong(SegmentFiles::firstPosition)
+                .findFirst()
+                .orElse(cutPosition);
         return new Result(
                 partitions,
                 amounts(recount.priorPeriods()),
@@ -86,11 +95,13 @@ final class ShardRecount implements AutoCloseable {
                 counts.conflicts(),
                 counts.unmatchedVerdicts(),
                 new Seal.ArchiveCut(
-                        segments.isEmpty() ? 0 : segments.getLast().endPosition(),
+                        cutPosition,
                         recount.filesRead().size(),
                         Hashing.of(Hashing.list(recount.filesRead())),
                         segmentsRead(SegmentFiles.Kind.ATTEMPTS),
-                        segmentsRead(SegmentFiles.Kind.VERDICTS)));
+                        segmentsRead(SegmentFiles.Kind.VERDICTS),
+ digestsFrom,
+ recount.rowsDigest(digestsFrom)));
     }
 
     Recounting.Buckets buckets(Sealing.SumBuckets request) {

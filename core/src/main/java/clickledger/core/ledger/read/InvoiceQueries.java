@@ -1,5 +1,7 @@
 package clickledger.core.ledger.read;
 
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.ledger.InvoiceTree;
 import clickledger.core.ledger.InvoiceReads.Invoice;
 import clickledger.core.ledger.InvoiceReads.InvoiceWithLines;
 import clickledger.core.ledger.InvoiceReads.Invoices;
@@ -57,6 +59,24 @@ public record InvoiceQueries(Statement statement, int currencyDigits) {
             invoices.add(invoiceOf(account, request.period(), request.firstNumber()));
         }
         return new Invoices(invoices, null);
+    }
+
+    /** The root of the {@link InvoiceTree} of all that the other reads give. */
+    public String root(ClusterSpec spec, int period, long firstNumber) {
+        InvoiceTree tree = new InvoiceTree(spec);
+        Iterator<Line> lines = statement.lines(0, 0, 0);
+        Line line = lines.hasNext() ? lines.next() : null;
+        for (Iterator<Account> accounts = statement.accounts(0); accounts.hasNext(); ) {
+            Account account = accounts.next();
+            if (account.invoice() != 0) {
+                tree.add(invoiceOf(account, period, firstNumber));
+            }
+            while (line != null && line.advertiserId() <= account.advertiserId()) {
+                tree.add(line);
+                line = lines.hasNext() ? lines.next() : null;
+            }
+        }
+        return tree.root();
     }
 
     public Lines allLines(Page page) {

@@ -1,5 +1,11 @@
 package clickledger.core.ledger.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import clickledger.core.ledger.Adjustment;
+import clickledger.core.io.Sha256;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.Comparator;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.ledger.ExportedRows;
 import clickledger.core.ledger.Page;
@@ -16,6 +22,10 @@ import java.util.List;
 public final class PeriodExport {
     private static final LedgerCursors ENTRY_CURSORS = new LedgerCursors("exported entries", 3);
     private static final LedgerCursors CHAIN_CURSORS = new LedgerCursors("publishes", 1);
+    private static final int HASHED_AT_ONCE = 1000;
+    private static final Comparator<Adjustment> WINDOW_ORDER = Comparator.comparingLong(Adjustment::advertiserId)
+            .thenComparingLong(Adjustment::adId)
+            .thenComparingInt(Adjustment::minute);
 
     private PeriodExport() {}
 
@@ -45,9 +55,11 @@ public final class PeriodExport {
         return new ExportedEntries(rows.toArray(), null);
     }
 
+    /** A publish counts as one row and one for each of its adjustments, and a page may pass the limit by one publish. */
     public static ExportedChain chain(View view, int period, Page page) {
         long first = CHAIN_CURSORS.decode(page)[0];
         List<Publish> publishes = new ArrayList<>();
+        long rows = 0;
         for (Run run : view.runs(summary -> summary.mayBill(period))) {
             for (long number = Math.max(first, run.summary().firstPublish());
                     number <= run.summary().lastPublish();
@@ -56,12 +68,32 @@ public final class PeriodExport {
                 if (publish.links().stream().noneMatch(link -> link.period() == period)) {
                     continue;
                 }
-                if (publishes.size() == page.limit()) {
+                if (rows >= page.limit()) {
                     return new ExportedChain(publishes, CHAIN_CURSORS.encode(number));
                 }
                 publishes.add(publish);
+                rows += 1 + publish.adjustments().size();
             }
         }
         return new ExportedChain(publishes, null);
+    }
+
+    /** docs/internals/sealing.md specifies the bytes, which never change. */
+    public static String evidenceHash(View view, int period) {
+        MessageDigest digest = Sha256.newDigest();
+        String cursor = null;
+        do {
+            ExportedChain page = chain(view, period, new Page(HASHED_AT_ONCE, cursor));
+            for (Publish publish : page.publishes()) {
+                publish.adjustments().stream()
+                        .sorted(WINDOW_ORDER)
+                        .map(adjustment -> publish.number() + "," + publish.round() + "," + adjustment.advertiserId() + ","
+                                + adjustment.adId() + "," + adjustment.minute() * Row.MINUTE_MS + ","
+                                + Sha256.hex(List.of(adjustment.evidence().getBytes(UTF_8))) + "\n")
+                        .forEach(line -> digest.update(line.getBytes(UTF_8)));
+            }
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return HexFormat.of().formatHex(digest.digest());
     }
 }

@@ -144,6 +144,7 @@ public final class LedgerReplica implements Replica {
                 case Sealing.SumPartitions sum -> sealing.sumPartitions(sum);
                 case Sealing.SumBuckets sum -> sealing.sumBuckets(sum);
                 case Sealing.SumWindows sum -> sealing.sumWindows(sum);
+                case Sealing.HashPeriod hash -> sealing.hash(hash);
                 case Sealing.ExportEntries export -> sealing.exportEntries(export);
                 case Sealing.ExportChain export -> sealing.exportChain(export);
                 case Sealing.Adjust adjust -> {

@@ -1,5 +1,7 @@
 package clickledger.core.ledger.shard;
 
+import clickledger.core.ledger.read.InvoiceQueries;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.Sealing;
@@ -26,6 +28,9 @@ final class SealHandler {
     private final Positions positions;
     private final LedgerWriter writer;
     private @Nullable Scan lastScan;
+    private @Nullable Hashes lastHashes;
+
+    private record Hashes(Sealing.HashPeriod request, CompletableFuture<Sealing.HashedPeriod> hashed) {}
 
     private record Scan(int period, long adjustments, CompletableFuture<PartitionSums> sums) {}
 
@@ -90,6 +95,23 @@ final class SealHandler {
                 })
                 .thenCompose(_ -> writer.statements().of(period))
                 .thenApply(Statements.Written::totals);
+    }
+
+    CompletableFuture<Sealing.HashedPeriod> hash(Sealing.HashPeriod request) {
+        int period = request.period();
+        ReadHandler.requireClosed(context, positions, period);
+        if (lastHashes == null || !lastHashes.request().equals(request) || lastHashes.hashed().isCompletedExceptionally()) {
+            ClusterSpec spec = context.spec();
+            lastHashes = new Hashes(
+                    request,
+                    writer.settled()
+                            .thenCompose(_ -> writer.statements().of(period))
+                            .thenCompose(written -> scan(period, view -> new Sealing.HashedPeriod(
+                                    written.totals(),
+                                    new InvoiceQueries(written.statement(), spec.currencyDigits()).root(spec, period, request.firstInvoiceNumber()),
+                                    PeriodExport.evidenceHash(view, period)))));
+        }
+        return lastHashes.hashed().copy();
     }
 
     CompletableFuture<Sealing.ExportedEntries> exportEntries(Sealing.ExportEntries request) {
