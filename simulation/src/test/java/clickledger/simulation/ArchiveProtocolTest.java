@@ -202,6 +202,8 @@ class ArchiveProtocolTest {
 
     @Test
     void aWrongRowIsCaughtAndItsWriterStartsAgainFromTheLog() {
+        // Until the others serve, no copy succeeds, and the wrong file would be passed over without a check.
+        world.group(SHARD).members().forEach(member -> inspector.await(SHARD, member, WHOLE, _ -> true));
         Node first = leader();
         wrongWrites = 1;
         fill(1);

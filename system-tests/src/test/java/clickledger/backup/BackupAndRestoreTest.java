@@ -147,8 +147,10 @@ class BackupAndRestoreTest {
                         .succeeded();
             }
             assertThat(clickledger("verify", folder.resolve(SEALED_DAY), folder.resolve(OPEN_DAY))
-                    .succeeded().out())
-                    .contains(OPEN_DAY + " follows a restore: it lacks whatever cluster " + oldClusterId + " confirmed from " + through)
+                            .succeeded()
+                            .out())
+                    .contains(OPEN_DAY + " follows a restore: it lacks whatever cluster " + oldClusterId
+                            + " confirmed from " + through)
                     .doesNotContain(SEALED_DAY + " follows");
             assertThat(clickledger("backup --dir", directory, "--out", backups).err())
                     .contains("another cluster");

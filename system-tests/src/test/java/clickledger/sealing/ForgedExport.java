@@ -38,8 +38,10 @@ record ForgedExport(Path folder) {
     ForgedExport asFormat1() throws IOException {
         changeSeal(seal -> {
             seal.put("format", 1).remove(List.of("rules_version", "series", "gaps"));
-            seal.get("click_shards").forEach(shard -> ((ObjectNode) shard).remove(List.of("rows_digest_from", "rows_digest")));
-            seal.get("ledger_shards").forEach(shard -> ((ObjectNode) shard).remove(List.of("invoices_root", "evidence_sha256")));
+            seal.get("click_shards")
+                    .forEach(shard -> ((ObjectNode) shard).remove(List.of("rows_digest_from", "rows_digest")));
+            seal.get("ledger_shards")
+                    .forEach(shard -> ((ObjectNode) shard).remove(List.of("invoices_root", "evidence_sha256")));
         });
         return change("invoices-", "ALTER TABLE t DROP salt; ALTER TABLE t DROP series");
     }
@@ -48,7 +50,8 @@ record ForgedExport(Path folder) {
     ForgedExport change(String prefix, String sql) throws IOException {
         for (Path file : named(prefix)) {
             try (Database database = new Database(new Limits(1, 1 << 28, 0), folder.resolveSibling("spill"))) {
-                database.execute("CREATE TABLE t AS FROM '%1$s'; %2$s; COPY t TO '%1$s' (WRITE_BLOOM_FILTER false)".formatted(file, sql));
+                database.execute("CREATE TABLE t AS FROM '%1$s'; %2$s; COPY t TO '%1$s' (WRITE_BLOOM_FILTER false)"
+                        .formatted(file, sql));
             }
         }
         return this;
@@ -68,14 +71,17 @@ record ForgedExport(Path folder) {
             for (int shard = 0; shard < seal.get("click_shards").size(); shard++) {
                 String prefix = "click-" + shard + "/";
                 SortedMap<String, String> own = new TreeMap<>();
-                all.subMap(prefix, prefix + "~").forEach((name, hash) -> own.put(name.substring(prefix.length()), hash));
+                all.subMap(prefix, prefix + "~")
+                        .forEach((name, hash) -> own.put(name.substring(prefix.length()), hash));
                 ((ObjectNode) seal.get("click_shards").get(shard)).put("files_sha256", Hashing.of(Hashing.list(own)));
             }
         });
     }
 
     List<Path> named(String prefix) throws IOException {
-        return files(folder).stream().filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
+        return files(folder).stream()
+                .filter(file -> file.getFileName().toString().startsWith(prefix))
+                .toList();
     }
 
     /** With the hash of its seal as the trusted one. */

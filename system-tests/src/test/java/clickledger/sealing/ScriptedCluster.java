@@ -112,7 +112,8 @@ class ScriptedCluster implements ReplicaContext, Shards {
                 yield new Sealing.Adjusted(++adjustments);
             }
             case Sealing.ClosePeriod close -> closed(close.period(), billed);
-            case Sealing.HashPeriod hash -> new Sealing.HashedPeriod(closed(hash.period(), billed), invoicesRoots[node], "e");
+            case Sealing.HashPeriod hash ->
+                new Sealing.HashedPeriod(closed(hash.period(), billed), invoicesRoots[node], "e");
             default -> throw new AssertionError(request);
         };
     }

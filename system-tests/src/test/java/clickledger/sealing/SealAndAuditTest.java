@@ -1,8 +1,5 @@
 package clickledger.sealing;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import static clickledger.sealing.MiscountingLedger.DOUBLED_AD;
 import static clickledger.sealing.MiscountingLedger.LOST_AD;
 import static clickledger.sealing.MiscountingLedger.SHIFTED_AD;
@@ -17,13 +14,14 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.recount.Database;
-import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
 import clickledger.server.node.Node;
 import clickledger.server.node.Replicas;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -217,20 +216,34 @@ class SealAndAuditTest {
             1 | lines-       | INSERT INTO t SELECT t.* REPLACE (0 AS clicks, 0 AS voided, sign AS cost_micros) \
                                FROM t, (VALUES (1), (-1)) signs (sign)                | has a repeated or empty line
             """)
-    void catchesAForgeryWithMatchingChecksums(int format, String files, String change, String message, @TempDir Path temporary)
-            throws IOException {
+    void catchesAForgeryWithMatchingChecksums(
+            int format, String files, String change, String message, @TempDir Path temporary) throws IOException {
         ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
-        assertFails(message, (format == 1 ? forged.asFormat1() : forged).change(files, change).verify());
+        assertFails(
+                message,
+                (format == 1 ? forged.asFormat1() : forged)
+                        .change(files, change)
+                        .verify());
     }
 
     @Test
     void passesAnHonestExportOfFormat1WithEvidence(@TempDir Path temporary) throws IOException {
-        assertThat(ForgedExport.copy(folder.resolve(LONG_DAY), temporary).asFormat1().verify().succeeded().out())
+        assertThat(ForgedExport.copy(folder.resolve(LONG_DAY), temporary)
+                        .asFormat1()
+                        .verify()
+                        .succeeded()
+                        .out())
                 .contains("4 adjustments");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"click-3/attempts-1.parquet", "empty/attempts-1.parquet", "ledger-3/lines-00000.parquet", "README.txt"})
+    @ValueSource(
+            strings = {
+                "click-3/attempts-1.parquet",
+                "empty/attempts-1.parquet",
+                "ledger-3/lines-00000.parquet",
+                "README.txt"
+            })
     void refusesAFileThatTheSealHasNoPlaceFor(String name, @TempDir Path temporary) throws IOException {
         ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
         Files.createDirectories(temporary.resolve(name).getParent());
@@ -253,7 +266,8 @@ class SealAndAuditTest {
         Path file = forged.named("lines-").getFirst();
         byte[] bytes = Files.readAllBytes(file);
         ByteBuffer numbers = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-        long largest = Long.parseLong(sql(LONG_DAY, "SELECT max(advertiser_id) FROM '" + file + "'").getFirst());
+        long largest = Long.parseLong(
+                sql(LONG_DAY, "SELECT max(advertiser_id) FROM '" + file + "'").getFirst());
         for (int at = bytes.length - 8 - numbers.getInt(bytes.length - 8); at < bytes.length - 16; at++) {
             if (bytes[at - 1] == Long.BYTES && numbers.getLong(at) == largest) {
                 numbers.putLong(at, largest - 1);
@@ -268,16 +282,20 @@ class SealAndAuditTest {
             UPDATE t SET source = 'pub-2' WHERE click_id = 'c9'   | doesn't hold the rows that the log had
             UPDATE t SET click_id = 'c0' WHERE click_id <> 'c0'   | whose click_id belongs to another shard
             """)
-    void refusesAWrongArchiveEvenIfTheSealNamesItsFiles(String change, String message, @TempDir Path temporary) throws IOException {
+    void refusesAWrongArchiveEvenIfTheSealNamesItsFiles(String change, String message, @TempDir Path temporary)
+            throws IOException {
         ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
         assertFails(message, forged.change("attempts-", change).resealArchive().verify());
     }
 
     @Test
     void refusesExportsWithDifferentCopiesOfASharedFile(@TempDir Path temporary) throws IOException {
-        ForgedExport forged = ForgedExport.copy(folder.resolve(NEXT_DAY), temporary).change("attempts-", "SELECT 1").resealArchive();
+        ForgedExport forged = ForgedExport.copy(folder.resolve(NEXT_DAY), temporary)
+                .change("attempts-", "SELECT 1")
+                .resealArchive();
         forged.verify().succeeded();
-        assertFails("differs from the same segment in the export of " + LONG_DAY, forged.verify(folder.resolve(LONG_DAY)));
+        assertFails(
+                "differs from the same segment in the export of " + LONG_DAY, forged.verify(folder.resolve(LONG_DAY)));
     }
 
     @ParameterizedTest

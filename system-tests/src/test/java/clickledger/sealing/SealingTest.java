@@ -1,6 +1,5 @@
 package clickledger.sealing;
 
-import clickledger.core.model.ClickRules;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;

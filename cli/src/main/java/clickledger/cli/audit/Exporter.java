@@ -65,7 +65,8 @@ final class Exporter {
     }
 
     private void runAll(List<Callable<ShardId>> parts) throws IOException, InterruptedException {
-        try (ExecutorService threads = Executors.newFixedThreadPool(PARALLEL_SHARDS, Thread.ofPlatform().name("export-", 0).factory())) {
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                PARALLEL_SHARDS, Thread.ofPlatform().name("export-", 0).factory())) {
             ExecutorCompletionService<ShardId> running = new ExecutorCompletionService<>(threads);
             parts.forEach(running::submit);
             try {

@@ -1,14 +1,13 @@
 package clickledger.cli.audit;
 
-import clickledger.recount.audit.SealedPeriod;
-import java.time.Instant;
 import clickledger.cli.api.Output;
-import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Limits;
+import clickledger.recount.audit.SealedPeriod;
 import clickledger.recount.audit.Verifier;
 import clickledger.recount.audit.Verifier.Verified;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +73,10 @@ public final class VerifyCommand implements Callable<Integer> {
         for (SealedPeriod.Gap gap : period.gaps()) {
             output.line(
                     "%s follows a restore: it lacks whatever cluster %s confirmed from %s on. %s accepted that.",
-                    period.period(), gap.oldClusterId(), Instant.ofEpochMilli(gap.completeThroughMs()), gap.acceptedBy());
+                    period.period(),
+                    gap.oldClusterId(),
+                    Instant.ofEpochMilli(gap.completeThroughMs()),
+                    gap.acceptedBy());
         }
     }
 }

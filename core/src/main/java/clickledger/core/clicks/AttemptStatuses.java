@@ -10,26 +10,22 @@ import java.util.function.IntPredicate;
 final class AttemptStatuses implements IntPredicate {
     private final byte[] run = new byte[AttemptColumns.CAPACITY];
     private final ByteWriter all = new ByteWriter(64);
-    private int[] duplicates = {};
-    private int nextDuplicate;
 
-    /** Starts an entry, whose duplicates are at these rising places. */
-    void start(int[] duplicatePlaces) {
-        duplicates = duplicatePlaces;
-        nextDuplicate = 0;
+    /** Starts an entry. */
+    void start() {
         all.truncate(0);
     }
 
-    void judge(AttemptColumns rows, long stampMs, Tally tally) {
+    void judge(AttemptColumns rows, int[] duplicates, long stampMs, Tally tally) {
         for (int row = 0; row < rows.size(); row++) {
             ItemStatus validity = ClickRules.validity(rows.eventTimeMs(row), stampMs);
             run[row] = validity.code();
             tally.invalid += validity == ItemStatus.ACCEPTED ? 0 : 1;
         }
-        while (nextDuplicate < duplicates.length && duplicates[nextDuplicate] < all.size() + rows.size()) {
-            run[duplicates[nextDuplicate++] - all.size()] = ItemStatus.DUPLICATE.code();
-            tally.duplicates++;
+        for (int row : duplicates) {
+            run[row] = ItemStatus.DUPLICATE.code();
         }
+        tally.duplicates += duplicates.length;
         all.write(run, 0, rows.size());
     }
 

@@ -217,10 +217,10 @@ final class ClickMachine implements ShardState {
     }
 
     private byte[] applyAttempts(AttemptRows attempts, Repeats repeats) {
-        statuses.start(repeats.duplicates());
-        ids.appendAttempts(attempts, stampMs(), repeats, rows -> {
+        statuses.start();
+        ids.appendAttempts(attempts, stampMs(), repeats, (rows, duplicates) -> {
             takePositions(rows.size());
-            statuses.judge(rows, stampMs(), tally);
+            statuses.judge(rows, duplicates, stampMs(), tally);
             changes.clicked(rows, statuses);
             verdicts.addClicks(rows, statuses, stampMs());
         });

@@ -34,7 +34,8 @@ public final class InvoiceTree {
 
     /** Nobody can work it out without the cluster's secret key, which a restore keeps. */
     public static String salt(ClusterSpec spec, String sealingClusterId, Invoice invoice) {
-        String seed = "invoice salt," + spec.hashKey() + "," + sealingClusterId + "," + invoice.period() + "," + invoice.advertiserId();
+        String seed = "invoice salt," + spec.hashKey() + "," + sealingClusterId + "," + invoice.period() + ","
+                + invoice.advertiserId();
         return Sha256.hex(List.of(seed.getBytes(UTF_8)));
     }
 
@@ -43,7 +44,8 @@ public final class InvoiceTree {
         endLeaf();
         inLeaf = true;
         digest.update(LEAF);
-        write(salt(spec, spec.clusterId(), invoice) + "," + ClusterSpec.seriesOf(spec.clusterId()) + "," + invoice.number()
+        write(salt(spec, spec.clusterId(), invoice) + "," + ClusterSpec.seriesOf(spec.clusterId()) + ","
+                + invoice.number()
                 + "," + invoice.advertiserId() + "," + text(invoice.total()) + "," + invoice.priorMicros() + ","
                 + invoice.amountDue() + "," + invoice.roundingMicros());
     }

@@ -1,11 +1,11 @@
 package clickledger.core.sealing;
 
-import clickledger.core.io.Since;
-import clickledger.core.io.Format;
-import org.jspecify.annotations.Nullable;
 import clickledger.core.backup.Gap;
+import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import java.math.BigInteger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The final word on one period. Both totals include prior-period lines. Hashes are SHA-256 in lower-case hex. What
@@ -33,13 +33,13 @@ public record Seal(
         List<LedgerClose> ledgers,
         String previousHash,
         String hash,
- @Since(1) @Nullable Integer rulesVersion,
- @Since(1) @Nullable List<Gap> gaps) {
+        @Since(1) @Nullable Integer rulesVersion,
+        @Since(1) @Nullable List<Gap> gaps) {
 
     /** Whether it has the hashes of the invoices and of the evidence. */
     public boolean commitsToTables() {
- return rulesVersion != null;
-}
+        return rulesVersion != null;
+    }
 
     /**
      * What the recount read of one click shard.
@@ -51,7 +51,13 @@ public record Seal(
      * @param rowsDigest the sum of the digests of the period's own segments, from the position {@code rowsDigestFrom} on
      */
     public record ArchiveCut(
-            long cutPosition, int files, String filesHash, List<Segments> attempts, List<Segments> verdicts, @Since(1) @Nullable Long rowsDigestFrom, @Since(1) @Nullable Long rowsDigest) {}
+            long cutPosition,
+            int files,
+            String filesHash,
+            List<Segments> attempts,
+            List<Segments> verdicts,
+            @Since(1) @Nullable Long rowsDigestFrom,
+            @Since(1) @Nullable Long rowsDigest) {}
 
     /** A range of segment numbers, both ends included. */
     public record Segments(long first, long last) {
@@ -66,5 +72,11 @@ public record Seal(
      * @param firstInvoiceNumber the number of its first invoice; the others follow in advertiser order
      */
     public record LedgerClose(
-            String chainHead, long clicks, BigInteger costMicros, long invoices, long firstInvoiceNumber, @Since(1) @Nullable String invoicesRoot, @Since(1) @Nullable String evidenceHash) {}
+            String chainHead,
+            long clicks,
+            BigInteger costMicros,
+            long invoices,
+            long firstInvoiceNumber,
+            @Since(1) @Nullable String invoicesRoot,
+            @Since(1) @Nullable String evidenceHash) {}
 }

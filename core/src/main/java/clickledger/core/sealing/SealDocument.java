@@ -1,14 +1,14 @@
 package clickledger.core.sealing;
 
-import clickledger.core.backup.Gap;
-import java.util.HexFormat;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.core.backup.Gap;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -48,7 +48,8 @@ public final class SealDocument {
             writeRanges(shard.putArray("attempt_segments"), cut.attempts());
             writeRanges(shard.putArray("verdict_segments"), cut.verdicts());
             if (cut.rowsDigest() != null) {
-                shard.put("rows_digest_from", cut.rowsDigestFrom()).put("rows_digest", HexFormat.of().toHexDigits(cut.rowsDigest()));
+                shard.put("rows_digest_from", cut.rowsDigestFrom())
+                        .put("rows_digest", HexFormat.of().toHexDigits(cut.rowsDigest()));
             }
         }
         ArrayNode ledgers = document.putArray("ledger_shards");

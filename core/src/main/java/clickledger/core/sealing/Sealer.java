@@ -1,12 +1,12 @@
 package clickledger.core.sealing;
 
-import clickledger.core.ledger.Sealing.HashedPeriod;
-import clickledger.core.ledger.Sealing.HashPeriod;
 import static clickledger.core.replica.Futures.each;
 
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.ledger.Sealing.ClosePeriod;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
+import clickledger.core.ledger.Sealing.HashPeriod;
+import clickledger.core.ledger.Sealing.HashedPeriod;
 import clickledger.core.ledger.Sealing.PartitionSums;
 import clickledger.core.ledger.Sealing.SumPartitions;
 import clickledger.core.model.BillingCalendar;
@@ -118,19 +118,28 @@ final class Sealer {
         }
         return each(ledgers, ledger -> close(ledger, billed.get(ledger.index())))
                 .thenCompose(this::hash)
-                .thenCompose(hashed -> control.propose(Seals.of(context.spec(), period, recounts, hashed, gaps.gapsOf(period), previous)));
+                .thenCompose(hashed -> control.propose(
+                        Seals.of(context.spec(), period, recounts, hashed, gaps.gapsOf(period), previous)));
     }
 
     /** A seal is for good, so no hash in it rests on one replica. */
     private CompletableFuture<List<HashedPeriod>> hash(List<ClosedPeriod> closes) {
         List<Long> firstNumbers = Seals.firstInvoiceNumbers(closes, previous);
-        return each(ledgers, ledger -> pairs.ask(ledger, new HashPeriod(period, firstNumbers.get(ledger.index())), "invoices", LEDGER_TIMEOUT_MS)
-                .thenApply(hashed -> {
-                    if (!hashed.closed().equals(closes.get(ledger.index()))) {
-                        throw new Refusal(Refusal.Code.CONFLICT, ledger + " has other invoices on two replicas than on its leader");
-                    }
-                    return hashed;
-                }));
+        return each(
+                ledgers,
+                ledger -> pairs.ask(
+                                ledger,
+                                new HashPeriod(period, firstNumbers.get(ledger.index())),
+                                "invoices",
+                                LEDGER_TIMEOUT_MS)
+                        .thenApply(hashed -> {
+                            if (!hashed.closed().equals(closes.get(ledger.index()))) {
+                                throw new Refusal(
+                                        Refusal.Code.CONFLICT,
+                                        ledger + " has other invoices on two replicas than on its leader");
+                            }
+                            return hashed;
+                        }));
     }
 
     private CompletableFuture<ClosedPeriod> close(ShardId ledger, PartitionSums compared) {

@@ -1,18 +1,18 @@
 package clickledger.core.sealing;
 
-import java.util.stream.IntStream;
-import clickledger.core.model.ClickRules;
 import clickledger.core.backup.Gap;
-import clickledger.core.ledger.Sealing.HashedPeriod;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
+import clickledger.core.ledger.Sealing.HashedPeriod;
 import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.sealing.Recounting.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a seal together from the recounts, the ledger shards' closes and the seal before it. */
@@ -22,7 +22,12 @@ final class Seals {
     private Seals() {}
 
     static Seal of(
-            ClusterSpec spec, int period, List<Result> recounts, List<HashedPeriod> hashed, List<Gap> gaps, @Nullable Seal previous) {
+            ClusterSpec spec,
+            int period,
+            List<Result> recounts,
+            List<HashedPeriod> hashed,
+            List<Gap> gaps,
+            @Nullable Seal previous) {
         List<ClosedPeriod> closes = hashed.stream().map(HashedPeriod::closed).toList();
         List<Long> firstNumbers = firstInvoiceNumbers(closes, previous);
         Reconciliation reconciliation = reconcile(recounts, closes);
@@ -38,11 +43,13 @@ final class Seals {
                 reconciliation.costMicros(),
                 reconciliation,
                 recounts.stream().map(Result::archive).toList(),
-                IntStream.range(0, hashed.size()).mapToObj(shard -> close(hashed.get(shard), firstNumbers.get(shard))).toList(),
+                IntStream.range(0, hashed.size())
+                        .mapToObj(shard -> close(hashed.get(shard), firstNumbers.get(shard)))
+                        .toList(),
                 previous == null ? NO_PREVIOUS_HASH : previous.hash(),
                 hash,
- ClickRules.VERSION,
- gaps);
+                ClickRules.VERSION,
+                gaps);
         return withHash.apply(SealDocument.hash(spec, withHash.apply("")));
     }
 
@@ -61,7 +68,14 @@ final class Seals {
 
     private static Seal.LedgerClose close(HashedPeriod hashed, long firstNumber) {
         ClosedPeriod closed = hashed.closed();
-        return new Seal.LedgerClose(closed.chainHead(), closed.total().clicks(), closed.total().costMicros(), closed.invoices(), firstNumber, hashed.invoicesRoot(), hashed.evidenceHash());
+        return new Seal.LedgerClose(
+                closed.chainHead(),
+                closed.total().clicks(),
+                closed.total().costMicros(),
+                closed.invoices(),
+                firstNumber,
+                hashed.invoicesRoot(),
+                hashed.evidenceHash());
     }
 
     private static Reconciliation reconcile(List<Result> recounts, List<ClosedPeriod> closes) {

@@ -25,7 +25,9 @@ record EvidenceCheck(Export export, int shard) {
                 SELECT concat_ws(',', publish, round, advertiser_id, ad_id, window_start_ms, sha256(evidence))
                 FROM ${adjustments} ORDER BY publish, advertiser_id, ad_id, window_start_ms
                 """, row -> digest.update((row.getString(1) + "\n").getBytes(UTF_8)));
-        if (!HexFormat.of().formatHex(digest.digest()).equals(export.seal().ledgerShards().get(shard).evidenceSha256())) {
+        if (!HexFormat.of()
+                .formatHex(digest.digest())
+                .equals(export.seal().ledgerShards().get(shard).evidenceSha256())) {
             throw Export.wrong(shard, Table.ADJUSTMENTS, "is not the evidence that was sealed");
         }
     }

@@ -1,25 +1,25 @@
 package clickledger.recount.audit;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeSet;
-import java.util.Set;
-import java.nio.file.FileVisitOption;
-import clickledger.recount.SegmentFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
 import clickledger.recount.Hashing;
+import clickledger.recount.SegmentFiles;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -101,7 +101,8 @@ final class Export {
     /** The names of the files of one ledger shard's table. */
     List<String> parts(int shard, Table table) {
         String prefix = tablePrefix(shard, table);
-        List<String> parts = under(prefix).keySet().stream().map(rest -> prefix + rest).toList();
+        List<String> parts =
+                under(prefix).keySet().stream().map(rest -> prefix + rest).toList();
         if (parts.isEmpty()) {
             throw wrong(shard, table, "is missing");
         }
@@ -140,7 +141,8 @@ final class Export {
     }
 
     private void checkHashes(int threads) {
-        try (ExecutorService pool = Executors.newFixedThreadPool(threads, Thread.ofPlatform().name("verify-", 0).factory())) {
+        try (ExecutorService pool = Executors.newFixedThreadPool(
+                threads, Thread.ofPlatform().name("verify-", 0).factory())) {
             hashes.entrySet().stream()
                     .map(file -> CompletableFuture.runAsync(() -> check(file.getKey(), file.getValue()), pool))
                     .toList()

@@ -3,10 +3,10 @@ package clickledger.recount.audit;
 import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.Database;
+import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
 import clickledger.recount.SegmentFiles;
-import clickledger.recount.Hashing;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -65,7 +65,8 @@ public final class ExportWriter implements AutoCloseable {
             try (Database database = new Database(CONVERSION, scratch.resolve(stem))) {
                 database.set("text", Database.pattern(text));
                 database.execute("SET preserve_insertion_order = true; CREATE TABLE part (" + table.definition() + ")");
-                database.execute("COPY part FROM ${text} (FORMAT csv, HEADER, AUTO_DETECT false, ALLOW_QUOTED_NULLS false)");
+                database.execute(
+                        "COPY part FROM ${text} (FORMAT csv, HEADER, AUTO_DETECT false, ALLOW_QUOTED_NULLS false)");
                 save(
                         database,
                         "part",

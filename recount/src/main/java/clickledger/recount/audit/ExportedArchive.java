@@ -1,17 +1,15 @@
 package clickledger.recount.audit;
 
-import java.util.HashSet;
-import java.util.Set;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
-import clickledger.recount.SegmentFiles;
 import clickledger.recount.Hashing;
+import clickledger.recount.SegmentFiles;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Rebuilds one click shard's manifest from the exported files themselves, so that nothing but the seal is believed. */
 final class ExportedArchive {

@@ -1,7 +1,7 @@
 package clickledger.recount.audit;
 
-import clickledger.recount.ShardShare;
 import clickledger.recount.Database;
+import clickledger.recount.ShardShare;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.sql.ResultSet;
@@ -75,14 +75,17 @@ final class InvoiceCheck {
                 invoice,
                 "is numbered out of turn");
         require(
-                new ShardShare(shard, export.seal().ledgerShards().size()).holdsAdvertiser(invoice.getLong("advertiser_id")),
+                new ShardShare(shard, export.seal().ledgerShards().size())
+                        .holdsAdvertiser(invoice.getLong("advertiser_id")),
                 invoice,
                 "belongs to another shard");
         // The files of 0.2.0 end before these two columns.
         require(
-                invoice.getMetaData().getColumnCount() < Table.INVOICES.columns().size()
+                invoice.getMetaData().getColumnCount()
+                                < Table.INVOICES.columns().size()
                         || (invoice.getString("series").equals(export.seal().series())
-                                && invoice.getString("salt").matches(export.seal().commitsToTables() ? "[0-9a-f]{64}" : "")),
+                                && invoice.getString("salt")
+                                        .matches(export.seal().commitsToTables() ? "[0-9a-f]{64}" : "")),
                 invoice,
                 "has another series than its seal, or a strange salt");
         BigDecimal cost = invoice.getBigDecimal("cost_micros");

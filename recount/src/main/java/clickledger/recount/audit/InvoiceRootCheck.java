@@ -48,7 +48,9 @@ final class InvoiceRootCheck {
             joinLastTwo();
         }
         byte[] root = roots.isEmpty() ? digest.digest() : roots.getFirst();
-        if (!HexFormat.of().formatHex(root).equals(export.seal().ledgerShards().get(shard).invoicesRoot())) {
+        if (!HexFormat.of()
+                .formatHex(root)
+                .equals(export.seal().ledgerShards().get(shard).invoicesRoot())) {
             throw Export.wrong(shard, Table.INVOICES, "doesn't lead to the invoices' root in the seal");
         }
     }

@@ -1,7 +1,5 @@
 package clickledger.recount.audit;
 
-import java.util.HexFormat;
-import clickledger.recount.ShardShare;
 import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.BrokenArchiveException;
@@ -11,11 +9,13 @@ import clickledger.recount.Limits;
 import clickledger.recount.PeriodRecount;
 import clickledger.recount.Scratch;
 import clickledger.recount.SegmentFiles;
+import clickledger.recount.ShardShare;
 import clickledger.recount.Totals;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -44,7 +44,12 @@ final class RecountCheck {
     }
 
     void recount(int shard, List<SegmentFiles> segments) {
-        try (PeriodRecount recount = new PeriodRecount(seal.borders(), new ShardShare(shard, seal.clickShards().size()), export::path, limits, scratch.resolve("work"))) {
+        try (PeriodRecount recount = new PeriodRecount(
+                seal.borders(),
+                new ShardShare(shard, seal.clickShards().size()),
+                export::path,
+                limits,
+                scratch.resolve("work"))) {
             recount.advance(_ -> segments, seal.cutMs());
             checkDigest(shard, recount);
             total = recount.partitions().values().stream().reduce(total, Totals::plus);
@@ -65,7 +70,8 @@ final class RecountCheck {
     private void checkDigest(int shard, PeriodRecount recount) {
         SealedPeriod.ClickShard sealed = seal.clickShards().get(shard);
         Long fromPosition = sealed.rowsDigestFrom();
-        if (fromPosition != null && !HexFormat.of().toHexDigits(recount.rowsDigest(fromPosition)).equals(sealed.rowsDigest())) {
+        if (fromPosition != null
+                && !HexFormat.of().toHexDigits(recount.rowsDigest(fromPosition)).equals(sealed.rowsDigest())) {
             throw new BrokenArchiveException(Export.clickFolder(shard), "doesn't hold the rows that the log had");
         }
     }

@@ -1,11 +1,11 @@
 package clickledger.recount.audit;
 
-import org.jspecify.annotations.Nullable;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.PeriodBorders;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -44,7 +44,11 @@ public record SealedPeriod(
             BigInteger adjustedCostMicros) {}
 
     /** The cluster was restored from a backup, and lacks what the old one confirmed from {@code completeThroughMs} on. */
-    public record Gap(String oldClusterId, long completeThroughMs, String acceptedBy, @Nullable Long acceptedAtMs) {}
+    public record Gap(
+            String oldClusterId,
+            long completeThroughMs,
+            String acceptedBy,
+            @Nullable Long acceptedAtMs) {}
 
     public record ClickShard(
             long cutPosition,

@@ -63,8 +63,8 @@ final class ShapeCheck {
         select(name);
         List<String> columns = columns("${rows}");
         String found = String.join(", ", columns);
-        boolean older = !export.seal().commitsToTables()
-                && table.definition().equals(found + INVOICE_COLUMNS_SINCE_FORMAT_2);
+        boolean older =
+                !export.seal().commitsToTables() && table.definition().equals(found + INVOICE_COLUMNS_SINCE_FORMAT_2);
         require(older || table.definition().equals(found), name, "has other columns than its table");
         Map<Cell, Bounds> actual = readBounds(name, columns);
         database.query("""
@@ -90,8 +90,14 @@ final class ShapeCheck {
                 SELECT sum(rows) OVER (ORDER BY row_group_id)::BIGINT
                 FROM (SELECT DISTINCT row_group_id, row_group_num_rows AS rows FROM parquet_metadata(${file}))
                 ORDER BY row_group_id""", row -> groupEnds.add(row.getLong(1)));
-        database.set("group", groupEnds.stream().map(end -> "(file_row_number >= " + end + ")::BIGINT + ").collect(joining()) + "0");
-        List<String> names = columns.stream().map(column -> column.substring(0, column.indexOf(' '))).toList();
+        database.set(
+                "group",
+                groupEnds.stream()
+                                .map(end -> "(file_row_number >= " + end + ")::BIGINT + ")
+                                .collect(joining()) + "0");
+        List<String> names = columns.stream()
+                .map(column -> column.substring(0, column.indexOf(' ')))
+                .toList();
         database.set(
                 "bounds",
                 names.stream()
@@ -105,7 +111,10 @@ final class ShapeCheck {
                 require(group.getLong(at) == group.getLong(2), name, "has a null in " + names.get(i));
                 bounds.put(
                         new Cell(group.getLong(1), names.get(i)),
-                        new Bounds(group.getString(at + 1), group.getString(at + 2), columns.get(i).endsWith(" VARCHAR")));
+                        new Bounds(
+                                group.getString(at + 1),
+                                group.getString(at + 2),
+                                columns.get(i).endsWith(" VARCHAR")));
             }
         });
         require(rows[0] == statedRows(), name, "has another number of rows than its footer says");

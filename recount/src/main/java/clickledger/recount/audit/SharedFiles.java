@@ -19,7 +19,8 @@ final class SharedFiles {
                 Copy earlier = first.putIfAbsent(ExportedArchive.stem(name), new Copy(period, sha256));
                 if (earlier != null && !earlier.sha256().equals(sha256)) {
                     throw new BrokenArchiveException(
-                            folder + name, "of " + period + " differs from the same segment in the export of " + earlier.period());
+                            folder + name,
+                            "of " + period + " differs from the same segment in the export of " + earlier.period());
                 }
             });
         }

@@ -13,7 +13,7 @@ public enum Table {
             + " evidence VARCHAR"),
     INVOICES("number BIGINT, advertiser_id BIGINT, clicks BIGINT, voided BIGINT, cost_micros DECIMAL(38,0),"
             + " earlier_cost_micros DECIMAL(38,0), amount_due DECIMAL(38,0), rounding_micros DECIMAL(38,0),"
- + " series VARCHAR, salt VARCHAR"),
+            + " series VARCHAR, salt VARCHAR"),
     LINES("advertiser_id BIGINT, ad_id BIGINT, service_period DATE, clicks BIGINT, voided BIGINT,"
             + " cost_micros DECIMAL(38,0)");
 

@@ -1,10 +1,8 @@
 package clickledger.recount.audit;
 
-import clickledger.recount.Hashing;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
+import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
 import clickledger.recount.SegmentFiles;
@@ -14,6 +12,8 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Checks exported periods with no cluster. It changes nothing in them, and needs no right to. */
 public final class Verifier {
@@ -104,15 +104,15 @@ public final class Verifier {
         return new Verified(
                 seal.period(),
                 export.sealHash(),
-seal.format(),
-seal.series(),
+                seal.format(),
+                seal.series(),
                 export.files(),
                 seal.recount().attempts(),
                 seal.clicks(),
                 seal.costMicros(),
                 invoices,
                 seal.recount().adjustments(),
-Objects.requireNonNullElse(seal.gaps(), List.of()));
+                Objects.requireNonNullElse(seal.gaps(), List.of()));
     }
 
     private void checkFollows(Export earlier, Export later, Scratch scratch) {

@@ -1,17 +1,16 @@
 package clickledger.server.audit;
 
-import clickledger.core.ledger.InvoiceTree;
-import clickledger.core.model.ClusterSpec;
-import java.util.concurrent.Executor;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.ExportedRows;
 import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.InvoiceTree;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.recount.audit.Table;
@@ -19,6 +18,7 @@ import clickledger.server.http.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,29 +39,34 @@ record AuditTables(NodeServices node, Seal seal, ShardId shard, Executor formatt
 
     private CompletableFuture<Rows> entries(Page page) {
         // Up to 10,000 rows are unpacked, which is too long for the thread that delivers the answer.
-        return node.ask(shard, new Sealing.ExportEntries(seal.period(), page)).thenApplyAsync(answer -> {
-            List<List<String>> rows = new ArrayList<>();
-            for (ExportedRows cursor = new ExportedRows(answer.rows()); cursor.next(); ) {
-                Row entry = cursor.row();
-                Amounts delta = entry.amounts();
-                rows.add(row(
-                        entry.publish,
-                        entry.advertiserId,
-                        entry.adId,
-                        entry.windowStartMs(),
-                        Reason.ofCode(entry.reason).label(),
-                        delta.clicks(),
-                        delta.voided(),
-                        delta.costMicros()));
-            }
-            return new Rows(rows, answer.nextCursor());
-        }, formatting);
+        return node.ask(shard, new Sealing.ExportEntries(seal.period(), page))
+                .thenApplyAsync(
+                        answer -> {
+                            List<List<String>> rows = new ArrayList<>();
+                            for (ExportedRows cursor = new ExportedRows(answer.rows()); cursor.next(); ) {
+                                Row entry = cursor.row();
+                                Amounts delta = entry.amounts();
+                                rows.add(row(
+                                        entry.publish,
+                                        entry.advertiserId,
+                                        entry.adId,
+                                        entry.windowStartMs(),
+                                        Reason.ofCode(entry.reason).label(),
+                                        delta.clicks(),
+                                        delta.voided(),
+                                        delta.costMicros()));
+                            }
+                            return new Rows(rows, answer.nextCursor());
+                        },
+                        formatting);
     }
 
     private CompletableFuture<Rows> chain(Page page, Function<Publish, Stream<List<String>>> rowsOf) {
         return node.ask(shard, new Sealing.ExportChain(seal.period(), page))
-                .thenApplyAsync(answer ->
-                        new Rows(answer.publishes().stream().flatMap(rowsOf).toList(), answer.nextCursor()), formatting);
+                .thenApplyAsync(
+                        answer -> new Rows(
+                                answer.publishes().stream().flatMap(rowsOf).toList(), answer.nextCursor()),
+                        formatting);
     }
 
     private Stream<List<String>> link(Publish publish) {
@@ -85,36 +90,42 @@ record AuditTables(NodeServices node, Seal seal, ShardId shard, Executor formatt
     private CompletableFuture<Rows> invoices(Page page) {
         long firstNumber = seal.ledgers().get(shard.index()).firstInvoiceNumber();
         return node.ask(shard, new InvoiceReads.ListInvoices(seal.period(), firstNumber, page))
-                .thenApplyAsync(answer -> new Rows(
-                        answer.invoices().stream()
-                                .map(invoice -> row(
-                                        invoice.number(),
-                                        invoice.advertiserId(),
-                                        invoice.total().clicks(),
-                                        invoice.total().voided(),
-                                        invoice.total().costMicros(),
-                                        invoice.priorMicros(),
-                                        invoice.amountDue(),
-                                        invoice.roundingMicros(),
- ClusterSpec.seriesOf(seal.clusterId()),
- seal.commitsToTables() ? InvoiceTree.salt(node.spec(), seal.clusterId(), invoice) : ""))
-                                .toList(),
-                        answer.nextCursor()), formatting);
+                .thenApplyAsync(
+                        answer -> new Rows(
+                                answer.invoices().stream()
+                                        .map(invoice -> row(
+                                                invoice.number(),
+                                                invoice.advertiserId(),
+                                                invoice.total().clicks(),
+                                                invoice.total().voided(),
+                                                invoice.total().costMicros(),
+                                                invoice.priorMicros(),
+                                                invoice.amountDue(),
+                                                invoice.roundingMicros(),
+                                                ClusterSpec.seriesOf(seal.clusterId()),
+                                                seal.commitsToTables()
+                                                        ? InvoiceTree.salt(node.spec(), seal.clusterId(), invoice)
+                                                        : ""))
+                                        .toList(),
+                                answer.nextCursor()),
+                        formatting);
     }
 
     private CompletableFuture<Rows> lines(Page page) {
         return node.ask(shard, new InvoiceReads.ListLines(seal.period(), page))
-                .thenApplyAsync(answer -> new Rows(
-                        answer.lines().stream()
-                                .map(line -> row(
-                                        line.advertiserId(),
-                                        line.adId(),
-                                        BillingCalendar.name(line.servicePeriod()),
-                                        line.total().clicks(),
-                                        line.total().voided(),
-                                        line.total().costMicros()))
-                                .toList(),
-                        answer.nextCursor()), formatting);
+                .thenApplyAsync(
+                        answer -> new Rows(
+                                answer.lines().stream()
+                                        .map(line -> row(
+                                                line.advertiserId(),
+                                                line.adId(),
+                                                BillingCalendar.name(line.servicePeriod()),
+                                                line.total().clicks(),
+                                                line.total().voided(),
+                                                line.total().costMicros()))
+                                        .toList(),
+                                answer.nextCursor()),
+                        formatting);
     }
 
     private static List<String> row(Object... values) {

@@ -83,7 +83,8 @@ final class ShardRecount implements AutoCloseable {
         long cutPosition = segments.isEmpty() ? 0 : segments.getLast().endPosition();
         // The files that 0.2.0 listed come first, and have no digests.
         long digestsFrom = segments.stream()
-                .filter(segment -> segment.lastStampMs() >= firstStampMs && segment.files().getFirst().rowsDigest() != null)
+                .filter(segment -> segment.lastStampMs() >= firstStampMs
+                        && segment.files().getFirst().rowsDigest() != null)
                 .mapToLong(SegmentFiles::firstPosition)
                 .findFirst()
                 .orElse(cutPosition);
@@ -100,8 +101,8 @@ final class ShardRecount implements AutoCloseable {
                         Hashing.of(Hashing.list(recount.filesRead())),
                         segmentsRead(SegmentFiles.Kind.ATTEMPTS),
                         segmentsRead(SegmentFiles.Kind.VERDICTS),
- digestsFrom,
- recount.rowsDigest(digestsFrom)));
+                        digestsFrom,
+                        recount.rowsDigest(digestsFrom)));
     }
 
     Recounting.Buckets buckets(Sealing.SumBuckets request) {

@@ -145,22 +145,25 @@ final class CuckooTable {
         size += slice.count;
     }
 
-    /** Takes out an entry that was added. Equal entries are interchangeable, so no other id loses its own. */
+    /**
+     * Takes out an entry. Equal entries are interchangeable, so no other id loses its own. There is none if a leader
+     * logged a false duplicate.
+     */
     private void remove(long hash, long segment) {
         int entry = entry(hash, segment);
         int first = firstLine(hash);
         int second = otherLine(first, entry & Line.FINGERPRINT_MASK);
-        size--;
         if (removeFrom(first, entry) || removeFrom(second, entry)) {
+            size--;
             return;
         }
         for (int i = 0; i < overflow.size(); i++) {
             if (overflow.getLong(i) == overflowed(first, second, entry)) {
                 overflow.removeLong(i);
+                size--;
                 return;
             }
         }
-        throw new IllegalStateException("the fingerprint table has lost an id of segment " + segment);
     }
 
     /** Removes the entries of the groups that end before the segment, which frees their tags. */

@@ -12,9 +12,13 @@ import clickledger.core.model.ItemStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Looks up the attempts of one log entry after another, among themselves and in what is stored. On the loop only. */
 final class EntryLookup implements IdIndex.Lookup {
+    private static final Logger LOG = LoggerFactory.getLogger(EntryLookup.class);
+
     /** In place of the click of an id that had it before the entry. */
     private static final int STORED = -1;
 
@@ -74,8 +78,17 @@ final class EntryLookup implements IdIndex.Lookup {
         return this;
     }
 
+    /** Followers can't check a claim on a rolled segment without reading its files, so it is checked here once more. */
     @Override
     public Repeats repeats() {
+        for (int i = duplicates.size() - 1; i >= 0; i--) {
+            if (previous.getInt(i) < 0
+                    && !isRolled(offsets[duplicates.getInt(i)], segments.open().number() + previous.getInt(i))) {
+                LOG.error("A lookup took a new id for one of a rolled segment, and is ignored");
+                duplicates.removeInt(i);
+                previous.removeInt(i);
+            }
+        }
         return new Repeats(duplicates.toIntArray(), previous.toIntArray(), outlived.toIntArray());
     }
 
@@ -108,6 +121,11 @@ final class EntryLookup implements IdIndex.Lookup {
                 outlived.add(stored.row());
             }
         }
+    }
+
+    private boolean isRolled(int idOffset, long segment) {
+        return segment >= segments.firstLive()
+                && segments.get(segment).mayHold(hash.of(bytes, idOffset), bytes, idOffset);
     }
 
     private void addDuplicate(int place, int previousAttempt, int click) {

@@ -100,7 +100,12 @@ final class IdFinder {
             if (inMemory == null) {
                 return Segments.clickOf(segments.rolled(), number, hash, ClickIds.unpack(id, 0));
             }
-            int origin = inMemory.originOf(inMemory.latestRow(hash, id, 0));
+            int row = inMemory.latestRow(hash, id, 0);
+            if (row == RowTable.NO_ROW) {
+                // A false duplicate has led here.
+                return null;
+            }
+            int origin = inMemory.originOf(row);
             if (origin >= 0) {
                 BufferedRows rows = inMemory.view();
                 return KnownClick.of(rows.attemptAt(origin), rows.stampAt(origin));

@@ -73,7 +73,7 @@ final class RowTable {
         return slot;
     }
 
-    private static boolean isSameId(byte[] one, int oneAt, byte[] other, int otherAt) {
+    static boolean isSameId(byte[] one, int oneAt, byte[] other, int otherAt) {
         int length = ClickIds.packedLength(one, oneAt);
         return one[oneAt] == other[otherAt]
                 && Arrays.equals(one, oneAt, oneAt + length, other, otherAt, otherAt + length);

@@ -89,6 +89,14 @@ final class Segment implements RawSegment {
         return RowTable.NO_ROW;
     }
 
+    /** As {@link #latestRow}, but it reads no row: of a segment in files it knows only the hashes. */
+    boolean mayHold(long hash, byte[] id, int idOffset) {
+        SegmentBuffer inMemory = buffer;
+        return inMemory != null
+                ? inMemory.latestRow(hash, id, idOffset) != RowTable.NO_ROW
+                : !residentLocator().latest(hash).isEmpty();
+    }
+
     /** What the files say of the id, if it has a valid attempt here. {@code kept} are all segments up to this one. */
     @Nullable
     FiledClick filedClick(long hash, String clickId, List<Segment> kept) {

@@ -68,7 +68,7 @@ final class SegmentBuffer {
         return new SegmentBuffer(number + 1, nextPosition(), rows + rows / 8, bytes.size() + bytes.size() / 8);
     }
 
-    /** Takes each valid attempt for a click, until {@link #markRepeats} says otherwise. */
+    /** Takes each valid attempt for a click, until {@link #markDuplicate} says otherwise. */
     void appendAttempts(AttemptColumns attempts, IdHash hash, long stampMs) {
         int count = attempts.size();
         int first = addRows(count, stampMs);
@@ -85,23 +85,40 @@ final class SegmentBuffer {
         newIds += valid;
     }
 
-    /** Corrects the marks after the entry whose first attempt is {@code firstRow}. */
-    void markRepeats(int firstRow, Repeats repeats) {
-        for (int i = 0; i < repeats.duplicates().length; i++) {
-            int row = firstRow + repeats.duplicates()[i];
-            int earlier = repeats.previous()[i];
-            marks[row] = (marks[row] & IdHash.MASK) | RowMarks.DUPLICATE;
-            if (earlier >= 0) {
-                marks[earlier] |= RowMarks.REPLACED;
-            }
-            origins.add(earlier >= 0 ? originOf(earlier) : earlier);
-            previous.add(earlier);
-            duplicateRows.add(row);
+    /** Duplicates are marked in the order of their rows. */
+    boolean mayMarkDuplicate(int row) {
+        return RowMarks.kindOf(marks[row]) == RowMarks.CLICK
+                && (duplicateRows.isEmpty() || duplicateRows.topInt() < row);
+    }
+
+    /** {@code earlier} is as in {@link Repeats#previous}. */
+    void markDuplicate(int row, int earlier) {
+        marks[row] = (marks[row] & IdHash.MASK) | RowMarks.DUPLICATE;
+        if (earlier >= 0) {
+            marks[earlier] |= RowMarks.REPLACED;
         }
-        for (int row : repeats.outlived()) {
-            marks[row] |= RowMarks.REPLACED;
-        }
-        newIds -= repeats.duplicates().length + repeats.outlived().length;
+        origins.add(earlier >= 0 ? originOf(earlier) : earlier);
+        previous.add(earlier);
+        duplicateRows.add(row);
+        newIds--;
+    }
+
+    void markOutlived(int row) {
+        marks[row] |= RowMarks.REPLACED;
+        newIds--;
+    }
+
+    boolean isValidAttempt(int row) {
+        int kind = RowMarks.kindOf(marks[row]);
+        return kind == RowMarks.CLICK || kind == RowMarks.DUPLICATE;
+    }
+
+    boolean haveOneId(int attempt, int other) {
+        return RowTable.isSameId(bytes.array(), offsets[attempt], bytes.array(), offsets[other]);
+    }
+
+    long stampAt(int row) {
+        return row == 0 ? runStampsMs.getLong(0) : view().stampAt(row);
     }
 
     /** The row of a valid attempt's click, or else minus the number of segments back from which its id came. */
@@ -210,8 +227,7 @@ final class SegmentBuffer {
             int end = Math.min(rows, indexedRows + AttemptColumns.CAPACITY);
             touched = table.touch(marks, indexedRows, end);
             for (int row = indexedRows; row < end; row++) {
-                int kind = RowMarks.kindOf(marks[row]);
-                if (kind == RowMarks.CLICK || kind == RowMarks.DUPLICATE) {
+                if (isValidAttempt(row)) {
                     table.put(marks[row] & IdHash.MASK, row, bytes.array(), offsets);
                 }
             }

@@ -44,7 +44,8 @@ final class SegmentReplay implements RawSegment.Visitor {
             index.expire(run.stampMs());
             Repeats repeats = index.lookUp(new AttemptRows(attempts.array(), run.offset(), end), run.stampMs())
                     .repeats();
-            index.appendAttempts(new AttemptRows(attempts.array(), run.offset(), end), run.stampMs(), repeats, _ -> {});
+            index.appendAttempts(
+                    new AttemptRows(attempts.array(), run.offset(), end), run.stampMs(), repeats, (_, _) -> {});
         }
         appendVerdicts(index, nextVerdict, Long.MAX_VALUE);
     }

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -119,14 +119,15 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
-    public void appendAttempts(AttemptRows attempts, long stampMs, Repeats repeats, Consumer<AttemptColumns> parsed) {
+    public void appendAttempts(
+            AttemptRows attempts, long stampMs, Repeats repeats, BiConsumer<AttemptColumns, int[]> parsed) {
         SegmentBuffer open = segments.open();
-        int firstRow = open.rows();
+        LoggedRepeats logged = new LoggedRepeats(repeats, open, segments.firstLive(), stampMs);
         while (rows.fill(attempts)) {
             open.appendAttempts(rows, hash, stampMs);
-            parsed.accept(rows);
+            parsed.accept(rows, logged.markDuplicates(rows.size()));
         }
-        open.markRepeats(firstRow, repeats);
+        logged.finish();
     }
 
     @Override

@@ -88,7 +88,7 @@ final class CheckedIndex implements AutoCloseable {
         for (Attempt attempt : attempts.subList(0, Math.min(20, attempts.size()))) {
             checkClick(attempt.clickId(), lookup.clickOf(attempt.clickId(), filed.get(attempt.clickId())));
         }
-        index.appendAttempts(new AttemptRows(packed), nowMs, repeats, _ -> {});
+        index.appendAttempts(new AttemptRows(packed), nowMs, repeats, (_, _) -> {});
         if (index.openIsFull()) {
             roll();
         }

@@ -140,7 +140,7 @@ final class IdIndexBenchmark {
         if (!Arrays.equals(repeats.duplicates(), traffic.retries())) {
             throw new AssertionError("a wrong answer near id " + traffic.ids());
         }
-        index.appendAttempts(traffic.rows(), traffic.stampMs(), repeats, _ -> {});
+        index.appendAttempts(traffic.rows(), traffic.stampMs(), repeats, (_, _) -> {});
         if (index.openIsFull()) {
             roll();
         }

@@ -150,7 +150,7 @@ class SegmentedIdIndexTest {
                         .lookUp(new AttemptRows(packed), checked.nowMs)
                         .repeats();
                 checked.append(attempts);
-                follower.index.appendAttempts(new AttemptRows(packed), checked.nowMs, repeats, _ -> {});
+                follower.index.appendAttempts(new AttemptRows(packed), checked.nowMs, repeats, (_, _) -> {});
                 follower.archive.add(follower.index.roll());
                 IdCheckpoint followers = follower.index.checkpoint().call();
                 follower.index.checkpointSaved(followers);

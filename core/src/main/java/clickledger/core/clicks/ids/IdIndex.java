@@ -10,7 +10,7 @@ import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +59,11 @@ public interface IdIndex extends AutoCloseable {
     /**
      * Stores the attempts in the open segment. It looks up nothing and reads no file.
      *
-     * @param repeats what {@link #lookUp} gives for them now, on this replica or another
-     * @param parsed is given all the attempts, a run at a time, so that the caller need not parse them again
+     * @param repeats what {@link #lookUp} gives for them now, on this replica or another. A claim that the open
+     *     segment disproves is ignored, alike on every replica
+     * @param parsed is given all the attempts, a run at a time, with the places of the run's duplicates
      */
-    void appendAttempts(AttemptRows attempts, long stampMs, Repeats repeats, Consumer<AttemptColumns> parsed);
+    void appendAttempts(AttemptRows attempts, long stampMs, Repeats repeats, BiConsumer<AttemptColumns, int[]> parsed);
 
     /** The reads of files that finding these ids would take, to be run off the loop. Null if there are none. */
     @Nullable

@@ -1,7 +1,5 @@
 package clickledger.core.ledger.read;
 
-import clickledger.core.model.ClusterSpec;
-import clickledger.core.ledger.InvoiceTree;
 import clickledger.core.ledger.InvoiceReads.Invoice;
 import clickledger.core.ledger.InvoiceReads.InvoiceWithLines;
 import clickledger.core.ledger.InvoiceReads.Invoices;
@@ -9,10 +7,12 @@ import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.InvoiceReads.Lines;
 import clickledger.core.ledger.InvoiceReads.ListInvoices;
 import clickledger.core.ledger.InvoiceReads.ReadInvoice;
+import clickledger.core.ledger.InvoiceTree;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.ledger.store.Statement.Account;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Refusal;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -1,12 +1,10 @@
 package clickledger.core.ledger.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import clickledger.core.ledger.Adjustment;
-import clickledger.core.io.Sha256;
-import java.security.MessageDigest;
-import java.util.HexFormat;
-import java.util.Comparator;
+
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.Sha256;
+import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.ExportedRows;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Publish;
@@ -15,7 +13,10 @@ import clickledger.core.ledger.Sealing.ExportedEntries;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Run;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 
 /** Streams what an offline verifier needs of a closed period: its entries and the publishes of its chain. */
@@ -87,7 +88,8 @@ public final class PeriodExport {
             for (Publish publish : page.publishes()) {
                 publish.adjustments().stream()
                         .sorted(WINDOW_ORDER)
-                        .map(adjustment -> publish.number() + "," + publish.round() + "," + adjustment.advertiserId() + ","
+                        .map(adjustment -> publish.number() + "," + publish.round() + "," + adjustment.advertiserId()
+                                + ","
                                 + adjustment.adId() + "," + adjustment.minute() * Row.MINUTE_MS + ","
                                 + Sha256.hex(List.of(adjustment.evidence().getBytes(UTF_8))) + "\n")
                         .forEach(line -> digest.update(line.getBytes(UTF_8)));

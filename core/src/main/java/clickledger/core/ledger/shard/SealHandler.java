@@ -1,15 +1,15 @@
 package clickledger.core.ledger.shard;
 
-import clickledger.core.ledger.read.InvoiceQueries;
-import clickledger.core.model.ClusterSpec;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.PartitionSums;
+import clickledger.core.ledger.read.InvoiceQueries;
 import clickledger.core.ledger.read.PeriodExport;
 import clickledger.core.ledger.read.PeriodSums;
 import clickledger.core.ledger.read.View;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.HashSet;
@@ -100,16 +100,21 @@ final class SealHandler {
     CompletableFuture<Sealing.HashedPeriod> hash(Sealing.HashPeriod request) {
         int period = request.period();
         ReadHandler.requireClosed(context, positions, period);
-        if (lastHashes == null || !lastHashes.request().equals(request) || lastHashes.hashed().isCompletedExceptionally()) {
+        if (lastHashes == null
+                || !lastHashes.request().equals(request)
+                || lastHashes.hashed().isCompletedExceptionally()) {
             ClusterSpec spec = context.spec();
             lastHashes = new Hashes(
                     request,
                     writer.settled()
                             .thenCompose(_ -> writer.statements().of(period))
-                            .thenCompose(written -> scan(period, view -> new Sealing.HashedPeriod(
-                                    written.totals(),
-                                    new InvoiceQueries(written.statement(), spec.currencyDigits()).root(spec, period, request.firstInvoiceNumber()),
-                                    PeriodExport.evidenceHash(view, period)))));
+                            .thenCompose(written -> scan(
+                                    period,
+                                    view -> new Sealing.HashedPeriod(
+                                            written.totals(),
+                                            new InvoiceQueries(written.statement(), spec.currencyDigits())
+                                                    .root(spec, period, request.firstInvoiceNumber()),
+                                            PeriodExport.evidenceHash(view, period)))));
         }
         return lastHashes.hashed().copy();
     }
