@@ -2,8 +2,8 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
-import clickledger.cluster.disks.DiskIdentity;
 import clickledger.cluster.group.RaftNetwork;
+import clickledger.cluster.identity.DiskIdentity;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Peers;

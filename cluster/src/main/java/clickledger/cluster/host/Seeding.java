@@ -2,7 +2,7 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
-import clickledger.cluster.disks.DiskIdentity;
+import clickledger.cluster.identity.DiskIdentity;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;

@@ -111,7 +111,6 @@ public final class PhysicalLog implements RaftLog {
         return self;
     }
 
-    /** What is synced and marked. */
     @Override
     public Mark mark() {
         return runs.mark();
@@ -122,6 +121,7 @@ public final class PhysicalLog implements RaftLog {
         witnesses.heard(member, mark);
     }
 
+    /** What is synced and marked. */
     public Runs runs() {
         return runs;
     }

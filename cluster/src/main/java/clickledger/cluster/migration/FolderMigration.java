@@ -1,8 +1,8 @@
 package clickledger.cluster.migration;
 
 import clickledger.cluster.config.NodeConfig;
-import clickledger.cluster.disks.DiskLabel;
-import clickledger.cluster.disks.FirstDisks;
+import clickledger.cluster.identity.DiskLabel;
+import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.Disk;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;

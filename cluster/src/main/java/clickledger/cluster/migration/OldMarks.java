@@ -1,7 +1,7 @@
 package clickledger.cluster.migration;
 
 import clickledger.cluster.config.NodeConfig;
-import clickledger.cluster.disks.MarkFile;
+import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.UnreadableException;

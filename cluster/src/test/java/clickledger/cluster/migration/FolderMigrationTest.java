@@ -1,13 +1,13 @@
 package clickledger.cluster.migration;
 
-import static clickledger.cluster.disks.Rig.SHARD;
+import static clickledger.cluster.identity.Rig.SHARD;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.config.ClusterDefinition;
-import clickledger.cluster.disks.Rig;
-import clickledger.cluster.disks.Rig.Node;
+import clickledger.cluster.identity.Rig;
+import clickledger.cluster.identity.Rig.Node;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.machine.SmallFile;

@@ -9,6 +9,7 @@ import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.members.RosterCopy;
+import clickledger.cluster.migration.FolderMigration;
 import clickledger.cluster.net.Certificates;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.PeerTransport;
@@ -84,6 +85,7 @@ public final class Node implements AutoCloseable {
             throw new ConfigException("another process runs the node of " + config.configDir());
         }
         LocalMachine machine = own(new LocalMachine(config.dataDir(), config.configDir(), environment.wallClock()));
+        FolderMigration.run(config, machine.config(), machine.data());
         RosterCopy roster = new RosterCopy(config, machine);
         Directory directory = roster.directory();
 

@@ -8,7 +8,6 @@ import clickledger.core.clicks.ClickShard;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
-import clickledger.core.migration.MigratingFactory;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.archive.ParquetArchive;
@@ -25,27 +24,25 @@ public final class Replicas {
     private Replicas() {}
 
     public static Replica.Factory factory(NodeConfig config, ShardId shard) {
-        return new MigratingFactory(
-                shard,
-                switch (shard.kind()) {
-                    case CLICK ->
-                        ClickShard.factory(
-                                SegmentedIdIndex.factory(
-                                        config.idBytes() / clickReplicasPerNode(config),
-                                        config.heapBytes() * 3 / 8 / clickReplicasPerNode(config),
-                                        ForkJoinPool.commonPool()),
-                                RunVerdictStore::open,
-                                new ParquetArchive());
-                    case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(config.heapBytes()));
-                    case CONTROL ->
-                        (context, checkpoint) -> new ControlReplica(
-                                context,
-                                checkpoint,
-                                Map.of(
-                                        RosterKeeper.NAME,
-                                        (control, saved) -> new RosterKeeper(
-                                                control, saved, Roster.founding(config.definition()))));
-                });
+        return switch (shard.kind()) {
+            case CLICK ->
+                ClickShard.factory(
+                        SegmentedIdIndex.factory(
+                                config.idBytes() / clickReplicasPerNode(config),
+                                config.heapBytes() * 3 / 8 / clickReplicasPerNode(config),
+                                ForkJoinPool.commonPool()),
+                        RunVerdictStore::open,
+                        new ParquetArchive());
+            case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(config.heapBytes()));
+            case CONTROL ->
+                (context, checkpoint) -> new ControlReplica(
+                        context,
+                        checkpoint,
+                        Map.of(
+                                RosterKeeper.NAME,
+                                (control, saved) ->
+                                        new RosterKeeper(control, saved, Roster.founding(config.definition()))));
+        };
     }
 
     private static int clickReplicasPerNode(NodeConfig config) {

@@ -1,4 +1,4 @@
-package clickledger.cluster.disks;
+package clickledger.cluster.identity;
 
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;

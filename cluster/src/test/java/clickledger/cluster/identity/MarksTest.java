@@ -1,11 +1,11 @@
-package clickledger.cluster.disks;
+package clickledger.cluster.identity;
 
-import static clickledger.cluster.disks.Rig.SHARD;
+import static clickledger.cluster.identity.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.config.ConfigException;
-import clickledger.cluster.disks.Rig.Node;
+import clickledger.cluster.identity.Rig.Node;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.Base;
 import clickledger.raft.Entry;

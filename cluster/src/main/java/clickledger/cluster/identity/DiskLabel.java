@@ -1,4 +1,4 @@
-package clickledger.cluster.disks;
+package clickledger.cluster.identity;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;

@@ -1,4 +1,4 @@
-package clickledger.cluster.disks;
+package clickledger.cluster.identity;
 
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.PhysicalLog;

@@ -1,4 +1,4 @@
-package clickledger.cluster.disks;
+package clickledger.cluster.identity;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 

@@ -1,8 +1,8 @@
-package clickledger.cluster.disks;
+package clickledger.cluster.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.cluster.disks.Rig.Node;
+import clickledger.cluster.identity.Rig.Node;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;

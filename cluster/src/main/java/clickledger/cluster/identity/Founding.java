@@ -1,4 +1,4 @@
-package clickledger.cluster.disks;
+package clickledger.cluster.identity;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Disk;
