@@ -135,7 +135,7 @@ final class Recovery {
             Function<FileRef, CompletableFuture<Boolean>> fetch = file -> {
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());
                 distrustedUntilMs = loop.elapsedMs() + DISTRUST_MS;
-                return copier.copyFromAny(file, 0);
+                return loop.blocking(() -> unlinkIfForeign(file)).thenCompose(_ -> copier.copyFromAny(file, 0));
             };
             return walk(own == null ? List.of() : own.files(), trusted, fetch)
                     .thenCompose(_ -> loop.blocking(() -> {
@@ -147,6 +147,14 @@ final class Recovery {
                         return Done.DONE;
                     }))
                     .thenCompose(_ -> own == null || lost.isEmpty() ? Steps.done() : rebuild(own));
+        }
+
+        /** It may lead to a sound file of another cluster, which would pass every check that a reader makes. */
+        private Done unlinkIfForeign(FileRef file) {
+            if (folder.disk().isUnvouched(folder.pathOf(file.name()))) {
+                store.delete(file.name());
+            }
+            return Done.DONE;
         }
 
         private CompletableFuture<Done> rebuild(StoredCheckpoint own) {
