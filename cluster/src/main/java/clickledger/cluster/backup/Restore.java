@@ -11,6 +11,7 @@ import clickledger.core.backup.Snapshot;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
+import clickledger.core.migration.Migration;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.DiskFileStore;
@@ -29,7 +30,9 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
             }
         }
         String chosen = name == null ? folder.newest() : name;
-        return new Restore(folder, chosen, folder.read(chosen));
+        Snapshot snapshot = folder.read(chosen);
+        Migration.requireRestorable(snapshot);
+        return new Restore(folder, chosen, snapshot);
     }
 
     /** The snapshot that a node's cluster was defined from, so that all its nodes get the same. */

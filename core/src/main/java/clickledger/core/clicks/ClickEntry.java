@@ -1,85 +1,45 @@
 package clickledger.core.clicks;
 
-import clickledger.core.clicks.archive.Listing;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.Format;
+import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
 import clickledger.core.model.AttemptRows;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
- * One entry of a click shard's log: a format byte, a kind byte, the length of a record, that record, and then
- * any packed attempts. They lie outside the record so that no replica copies them. A record is CBOR, except as {@link WritesCodec} says.
+ * An entry of a click shard's log that holds {@link Writes}: a header, the length of what {@link WritesCodec} packed in
+ * four bytes, that, and then the packed attempts. Those lie outside the record so that no replica copies them. Any other
+ * entry is a record of {@link Wire}'s.
  */
-record ClickEntry(byte[] bytes) {
-    /** Format 2 packs its writes, adds the leader's {@link IdDecisions}, and measures a segment by the bytes of the log. */
-    private static final byte FORMAT = 2;
+record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
+    private static final Header WRITES = new Header("click.log.writes", 1);
 
-    private static final int HEAD_BYTES = 2 + Integer.BYTES;
+    /** Ends the batch and the segment, and has every replica take a checkpoint. */
+    @Format("click.log.save")
+    record Save() {}
 
-    /** What an entry does. The codes are stored. */
-    enum Kind {
-        WRITES('w'),
-        LISTING('l'),
-        /** Asks for a checkpoint, and has no record. */
-        CHECKPOINT('c');
+    static byte[] encode(Writes writes, ByteWriter attempts) {
+        byte[] packed = WritesCodec.encode(writes);
+        return WRITES.start(Integer.BYTES + packed.length + attempts.size())
+                .putInt(packed.length)
+                .put(packed)
+                .put(attempts.array(), 0, attempts.size())
+                .array();
+    }
 
-        private final byte code;
-
-        Kind(char code) {
-            this.code = (byte) code;
+    /** A {@code ClickEntry}, or another entry's record. */
+    static Object decode(byte[] bytes) {
+        if (!Header.read(bytes, 0).equals(WRITES)) {
+            return Wire.decode(bytes, Object.class);
         }
-    }
-
-    static ClickEntry of(Writes writes, ByteWriter attempts) {
-        return of(Kind.WRITES, WritesCodec.encode(writes), attempts);
-    }
-
-    static ClickEntry of(Listing listing) {
-        return of(Kind.LISTING, Wire.pack(listing), new ByteWriter(0));
-    }
-
-    static ClickEntry checkpoint() {
-        return of(Kind.CHECKPOINT, new byte[0], new ByteWriter(0));
-    }
-
-    private static ClickEntry of(Kind kind, byte[] encoded, ByteWriter attempts) {
-        ByteBuffer entry = ByteBuffer.allocate(HEAD_BYTES + encoded.length + attempts.size());
-        entry.put(FORMAT).put(kind.code).putInt(encoded.length).put(encoded);
-        entry.put(attempts.array(), 0, attempts.size());
-        return new ClickEntry(entry.array());
-    }
-
-    Kind kind() {
-        for (Kind kind : Kind.values()) {
-            if (bytes[0] >= 1 && bytes[0] <= FORMAT && bytes[1] == kind.code) {
-                return kind;
-            }
-        }
-        throw new IllegalStateException(
-                "a click log entry has format " + bytes[0] + " and kind " + bytes[1] + ", which need a newer release");
-    }
-
-    Writes writes() {
-        return bytes[0] == 1
-                ? decode(Writes.class)
-                : WritesCodec.decode(new ByteReader(bytes, HEAD_BYTES, recordEnd()));
+        int start = WRITES.sizeBytes() + Integer.BYTES;
+        int end = start + ByteBuffer.wrap(bytes).getInt(WRITES.sizeBytes());
+        return new ClickEntry(WritesCodec.decode(new ByteReader(bytes, start, end)), bytes, end);
     }
 
     AttemptRows attempts() {
-        return new AttemptRows(bytes, recordEnd(), bytes.length);
-    }
-
-    Listing listing() {
-        return decode(Listing.class);
-    }
-
-    private <T> T decode(Class<T> type) {
-        return Wire.unpack(Arrays.copyOfRange(bytes, HEAD_BYTES, recordEnd()), type);
-    }
-
-    private int recordEnd() {
-        return HEAD_BYTES + ByteBuffer.wrap(bytes).getInt(2);
+        return new AttemptRows(bytes, attemptsOffset, bytes.length);
     }
 }

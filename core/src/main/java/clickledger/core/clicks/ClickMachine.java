@@ -1,7 +1,6 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.ClickShardStatus.Counters;
-import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.archive.LogDigests;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
@@ -34,11 +33,6 @@ import org.jspecify.annotations.Nullable;
  * entries alone, so every replica and every replay gives the same.
  */
 final class ClickMachine implements ShardState {
-    private static final long MAX_SEGMENT_AGE_MS = 600_000;
-    private static final long MAX_OPEN_VERDICT_BYTES = 32 << 20;
-
-    /** Ten minutes of ticks, so that an idle shard's log is trimmed, and so is one whose manual clock stands still. */
-    private static final int MAX_TICKS_BETWEEN_CHECKPOINTS = 1200;
 
     /** The machine between two entries, with no batch and no segment open. */
     record State(long stampMs, long batches, Counters counters, HeavyHitters.State heavyHitters) {
@@ -49,17 +43,10 @@ final class ClickMachine implements ShardState {
     }
 
     private final IdIndex ids;
-    private final VerdictStore verdictStore;
+
     private final LogDigests digests;
     private final Consumer<List<DeltaBatch>> onBatch;
     private final Consumer<RawSegment> onSegment;
-    private final int maxTicks;
-
-    /**
-     * Shards fill at the same rate. With segments of one size they would all write their files in the same moment, and
-     * take every core from the clicks. Replicas must agree on it, so it is part of the log's format.
-     */
-    private final int maxRows;
 
     private final HeavyHitters heavyHitters;
     private final OpenBatch batch;
@@ -74,11 +61,15 @@ final class ClickMachine implements ShardState {
     private long segmentOpenedMs;
     private int ticksSinceCheckpoint;
     private boolean cutSinceCheckpoint;
-    private boolean lastWasFormat1;
+
+    /** Of the latest writes since the checkpoint, with the position of their first row and the batches that they ended. */
+    private Boundaries boundaries = Boundaries.NONE;
+
+    private long entryPosition;
+    private int batchesEnded;
 
     ClickMachine(
             ClusterSpec spec,
-            int shard,
             State state,
             IdIndex ids,
             VerdictStore verdictStore,
@@ -86,12 +77,11 @@ final class ClickMachine implements ShardState {
             Consumer<List<DeltaBatch>> onBatch,
             Consumer<RawSegment> onSegment) {
         this.ids = ids;
-        this.verdictStore = verdictStore;
+
         this.digests = digests;
         this.onBatch = onBatch;
         this.onSegment = onSegment;
-        maxTicks = Math.min(MAX_TICKS_BETWEEN_CHECKPOINTS, spec.segmentRows());
-        maxRows = spec.segmentRows() - spec.segmentRows() / 20 * (shard % 5);
+
         heavyHitters = new HeavyHitters(state.heavyHitters());
         batch = new OpenBatch(
                 spec, heavyHitters, state.counters().salted(), state.counters().deltaRows());
@@ -136,19 +126,15 @@ final class ClickMachine implements ShardState {
         if (ids.openRows() == 0) {
             segmentOpenedMs = stampMs();
         }
+        boundaries = writes.boundaries();
+        entryPosition = position;
+        batchesEnded = 0;
         IdDecisions findings = writes.findings();
-        lastWasFormat1 = findings == null;
-        batch.setFormat1(lastWasFormat1);
-        if (findings == null || !holdsNow(findings)) {
+        if (!holdsNow(findings)) {
             findings = lookUp(attempts.get(), writes.verdicts(), Map.of(), stampMs());
         }
         byte[] attemptStatuses = applyAttempts(attempts.get(), findings.repeats());
-        digests.addAttempts(
-                EntryDigest.of(attempts.get()),
-                attempts,
-                position - attemptStatuses.length,
-                attemptStatuses.length,
-                stampMs());
+        digests.addAttempts(writes.digest(), attempts, entryPosition, attemptStatuses.length, stampMs());
         List<byte[]> verdictStatuses = applyVerdicts(writes.verdicts(), findings.clicks());
         if (writes.tick()) {
             closeBatch();
@@ -159,11 +145,20 @@ final class ClickMachine implements ShardState {
     }
 
     boolean checkpointIsDue() {
-        return cutSinceCheckpoint
-                || (lastWasFormat1 ? ids.openIsFullInFormat1(stampMs()) : ids.openIsFull() || ids.openRows() >= maxRows)
-                || stampMs() - segmentOpenedMs >= MAX_SEGMENT_AGE_MS
-                || verdictStore.openBytes() >= MAX_OPEN_VERDICT_BYTES
-                || ticksSinceCheckpoint >= maxTicks;
+        return cutSinceCheckpoint || boundaries.rolls();
+    }
+
+    /** Whether the log doesn't say if a roll followed the latest writes. See {@link Boundaries#inferred}. */
+    boolean rollIsInDoubt() {
+        return boundaries.inferred();
+    }
+
+    boolean batchIsFull() {
+        return batch.isFull();
+    }
+
+    int ticksSinceCheckpoint() {
+        return ticksSinceCheckpoint;
     }
 
     /** Closes the batch and the segment, so that little else is left to save. Call it only where the log says so. */
@@ -175,6 +170,7 @@ final class ClickMachine implements ShardState {
         segmentOpenedMs = stampMs();
         ticksSinceCheckpoint = 0;
         cutSinceCheckpoint = false;
+        boundaries = Boundaries.NONE;
         return new State(stampMs(), batches, counters(), heavyHitters.state());
     }
 
@@ -269,7 +265,11 @@ final class ClickMachine implements ShardState {
     }
 
     private long takePositions(int count) {
-        if (batch.isFull()) {
+        int[] ends = boundaries.batchEnds();
+        if (batchesEnded < ends.length && entryPosition + ends[batchesEnded] == position) {
+            batchesEnded++;
+            closeBatch();
+        } else if (boundaries.inferred() && batch.isFull()) {
             closeBatch();
         }
         position += count;

@@ -13,6 +13,7 @@ import clickledger.core.explain.Searches;
 import clickledger.core.explain.Stories;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
@@ -70,7 +71,14 @@ public final class ClickShard implements Replica {
         this.context = context;
         state = new ClickState(context, parts, saved);
         VoidLookups voidLookups = new VoidLookups(state.ids, context.loop());
-        leader = new Leader(context, state.machine, voidLookups, state.outbox, state.archive, parts.maxOutboxBytes());
+        leader = new Leader(
+                context,
+                state.machine,
+                state.planner,
+                voidLookups,
+                state.outbox,
+                state.archive,
+                parts.maxOutboxBytes());
         writes = new EarlyWrites(context, state.machine, leader);
         stories = new Stories(context, state.machine, state.ids);
         searches = new Searches(context, state.machine, state.ids);
@@ -79,7 +87,7 @@ public final class ClickShard implements Replica {
 
     @Override
     public Object apply(long index, byte[] bytes) {
-        return state.apply(index, new ClickEntry(bytes));
+        return state.apply(index, bytes);
     }
 
     @Override
@@ -99,7 +107,7 @@ public final class ClickShard implements Replica {
             case ChangeReads.ReadCauses read -> explainer.causes(read);
             case ChangeReads.ReadChanges read -> explainer.changes(read);
             case ReadClickStatus _ -> CompletableFuture.completedFuture(status());
-            case SaveCheckpoint _ -> context.propose(ClickEntry.checkpoint().bytes());
+            case SaveCheckpoint _ -> context.propose(Wire.encode(new ClickEntry.Save()));
             case HoldBatches hold -> state.outbox.hold(hold);
             default -> Objects.requireNonNullElseGet(searches.handle(request), () -> state.archive.handle(request));
         };

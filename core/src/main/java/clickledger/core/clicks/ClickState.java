@@ -6,6 +6,8 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.verdicts.VerdictStore;
+import clickledger.core.io.FormatException;
+import clickledger.core.io.Wire;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.SaveCheckpoint;
@@ -17,9 +19,11 @@ final class ClickState {
     final IdIndex ids;
     final Outbox outbox;
     final ClickMachine machine;
+    final BoundaryPlanner planner;
     final Checkpointer checkpointer;
 
     private final ReplicaContext context;
+    private long appliedIndex;
 
     ClickState(ReplicaContext context, ClickShard.Builder parts, SavedShard saved) {
         this.context = context;
@@ -32,35 +36,55 @@ final class ClickState {
         ids = parts.ids().open(context.spec(), context.files(), archive.rows(), saved.ids());
         machine = new ClickMachine(
                 context.spec(),
-                context.shard().index(),
                 saved.machine(),
                 ids,
                 verdicts,
                 archive.digests(),
                 outbox::add,
                 rolled -> archive.rolled(rolled.info()));
+        planner = new BoundaryPlanner(context, machine, ids, verdicts);
         checkpointer = new Checkpointer(context, ids, verdicts, outbox, archive);
     }
 
-    Object apply(long index, ClickEntry entry) {
-        return switch (entry.kind()) {
-            case WRITES -> {
-                Writes writes = entry.writes();
-                outbox.markDelivered(writes.delivered());
-                Writes.Outcome outcome = machine.apply(writes, entry::attempts);
+    Object apply(long index, byte[] bytes) {
+        Object entry = ClickEntry.decode(bytes);
+        if (machine.rollIsInDoubt() && followsRoll(entry)) {
+            checkpointer.capture(appliedIndex, machine.settle());
+        }
+        appliedIndex = index;
+        return switch (entry) {
+            case ClickEntry rows -> {
+                outbox.markDelivered(rows.writes().delivered());
+                Writes.Outcome outcome = machine.apply(rows.writes(), rows::attempts);
                 if (machine.checkpointIsDue()) {
                     checkpointer.capture(index, machine.settle());
                 }
                 yield outcome;
             }
-            case LISTING -> {
-                archive.apply(entry.listing());
+            case Listing listing -> {
+                archive.apply(listing);
                 yield Done.DONE;
             }
-            case CHECKPOINT -> {
+            case ClickEntry.Save _ -> {
                 checkpointer.capture(index, machine.settle());
                 yield new SaveCheckpoint.Logged(index);
             }
+            default -> throw new FormatException("a click shard's log holds " + entry);
+        };
+    }
+
+    /**
+     * Whether a roll lies between writes of 0.2.0 and this entry. That release's later entries show it by the segments that
+     * they name. Nothing shows it for its last writes, so there every replica rolls, as some may have done already.
+     */
+    private boolean followsRoll(Object entry) {
+        return switch (entry) {
+            case ClickEntry rows ->
+                !rows.writes().boundaries().inferred()
+                        || rows.writes().findings().segment() > ids.openSegment();
+            case Listing listing ->
+                listing.segments().stream().anyMatch(listed -> listed.number() >= ids.openSegment());
+            default -> false;
         };
     }
 
@@ -77,7 +101,7 @@ final class ClickState {
 
         @Override
         public CompletableFuture<?> propose(Listing listing) {
-            return context.propose(ClickEntry.of(listing).bytes());
+            return context.propose(Wire.encode(listing));
         }
     }
 }

@@ -17,6 +17,7 @@ final class Leader {
 
     private final ReplicaContext context;
     private final ClickMachine machine;
+    private final BoundaryPlanner planner;
     private final VoidLookups voidLookups;
     private final Outbox outbox;
     private final Archive archive;
@@ -32,12 +33,14 @@ final class Leader {
     Leader(
             ReplicaContext context,
             ClickMachine machine,
+            BoundaryPlanner planner,
             VoidLookups voidLookups,
             Outbox outbox,
             Archive archive,
             long maxOutboxBytes) {
         this.context = context;
         this.machine = machine;
+        this.planner = planner;
         this.voidLookups = voidLookups;
         this.outbox = outbox;
         this.archive = archive;
@@ -54,6 +57,7 @@ final class Leader {
                 ? new Proposer(
                         context,
                         machine,
+                        planner,
                         outbox,
                         stale -> lookUp(stale.group().verdicts(), stale.bytes(), stale.answer()))
                 : null;

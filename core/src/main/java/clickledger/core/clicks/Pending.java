@@ -10,6 +10,14 @@ sealed interface Pending {
     /** About how much it adds to a log entry. */
     int bytes();
 
+    default int rows() {
+        return switch (this) {
+            case Attempts some -> some.request().count();
+            case Verdicts some -> some.group().verdicts().size();
+            case Advance _ -> 0;
+        };
+    }
+
     CompletableFuture<?> answer();
 
     record Attempts(StoreAttempts request, CompletableFuture<Stored> answer) implements Pending {

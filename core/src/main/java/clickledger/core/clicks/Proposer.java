@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.io.ByteWriter;
@@ -37,6 +38,7 @@ final class Proposer {
     private final ReplicaContext context;
     private final Loop loop;
     private final ClickMachine machine;
+    private final BoundaryPlanner planner;
     private final Outbox outbox;
     private final Consumer<Pending.Verdicts> lookAgain;
     private final Linger linger;
@@ -54,9 +56,15 @@ final class Proposer {
     private long queuedBytes;
     private long timerMs = Long.MIN_VALUE;
 
-    Proposer(ReplicaContext context, ClickMachine machine, Outbox outbox, Consumer<Pending.Verdicts> lookAgain) {
+    Proposer(
+            ReplicaContext context,
+            ClickMachine machine,
+            BoundaryPlanner planner,
+            Outbox outbox,
+            Consumer<Pending.Verdicts> lookAgain) {
         this.context = context;
         this.machine = machine;
+        this.planner = planner;
         this.outbox = outbox;
         this.lookAgain = lookAgain;
         loop = context.loop();
@@ -142,7 +150,7 @@ final class Proposer {
     private void propose(List<Pending> taken, long clockMs) {
         byte[] entry;
         try {
-            entry = join(taken, clockMs).bytes();
+            entry = join(taken, clockMs);
         } catch (RuntimeException failure) {
             // The lookup reads files. The caller may be a future's stage, where the failure would go unseen.
             Refusal refusal = new Refusal(Refusal.Code.UNAVAILABLE, context.shard() + " cannot look up ids now");
@@ -166,13 +174,17 @@ final class Proposer {
         }));
     }
 
-    private ClickEntry join(List<Pending> taken, long clockMs) {
+    private byte[] join(List<Pending> taken, long clockMs) {
         attempts.truncate(0);
         List<Writes.VerdictGroup> verdicts = new ArrayList<>();
         Map<String, FiledClick> filed = new HashMap<>();
         long stampMs = clockMs;
         boolean tick = tickDue;
+        int rows = 0;
+        int bytes = 0;
         for (Pending pending : taken) {
+            rows += pending.rows();
+            bytes += pending.bytes();
             switch (pending) {
                 case Pending.Attempts some -> attempts.write(some.request().rows(), 0, some.bytes());
                 case Pending.Verdicts some -> {
@@ -188,7 +200,10 @@ final class Proposer {
         IdDecisions findings =
                 machine.lookUp(new AttemptRows(attempts.array(), 0, attempts.size()), verdicts, filed, stampMs);
         long[] delivered = tick || outbox.holdsMuchThatIsDelivered() ? outbox.acknowledged() : new long[0];
-        return ClickEntry.of(new Writes(stampMs, tick, verdicts, delivered, findings), attempts);
+        Boundaries boundaries = planner.plan(rows, bytes, findings.stampMs(), tick);
+        EntryDigest digest = EntryDigest.of(new AttemptRows(attempts.array(), 0, attempts.size()));
+        return ClickEntry.encode(
+                new Writes(boundaries, digest, stampMs, tick, verdicts, delivered, findings), attempts);
     }
 
     private void answer(List<Pending> taken, Writes.Outcome outcome) {

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
@@ -12,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param stampMs the leader's clock; the stamp is the later of this and the previous one
  * @param tick whether the entry closes a batch
  * @param delivered each ledger shard's last committed batch, as far as the leader knows; empty without a tick
- * @param findings absent from an entry of format 1
+ * @param digest of the entry's attempts
  */
 record Writes(
+        Boundaries boundaries,
+        EntryDigest digest,
         long stampMs,
         boolean tick,
         List<VerdictGroup> verdicts,
         long[] delivered,
-        @Nullable IdDecisions findings) {
+        IdDecisions findings) {
 
     /**
      * One request's verdicts, with the old clicks that the leader looked up for them. That search can be long, so it

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.io.ByteReader;
@@ -8,18 +9,25 @@ import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 
 /**
- * {@link Writes} in an entry of format 2: their components in order, as variable-length integers, each list after its
+ * {@link Writes} in a log entry: their components in order, as variable-length integers, each list after its
  * length. As CBOR, one verdict in a hundred attempts cost every replica as much as parsing the attempts.
  */
 final class WritesCodec {
+    private static final int ROLLS = 1;
+    private static final int INFERRED = 2;
+
     private WritesCodec() {}
 
     static byte[] encode(Writes writes) {
         ByteWriter out = new ByteWriter(256);
+        Boundaries boundaries = writes.boundaries();
+        out.writeByte((boundaries.rolls() ? ROLLS : 0) | (boundaries.inferred() ? INFERRED : 0));
+        write(out, boundaries.batchEnds());
+        out.writeSigned(writes.digest().sum());
+        out.writeSigned(writes.digest().indexedSum());
         out.writeSigned(writes.stampMs());
         out.writeByte(writes.tick() ? 1 : 0);
         out.writeUnsigned(writes.verdicts().size());
@@ -33,7 +41,7 @@ final class WritesCodec {
         for (long number : writes.delivered()) {
             out.writeUnsigned(number);
         }
-        IdDecisions findings = Objects.requireNonNull(writes.findings());
+        IdDecisions findings = writes.findings();
         out.writeUnsigned(findings.position());
         out.writeUnsigned(findings.segment());
         out.writeSigned(findings.stampMs());
@@ -45,6 +53,9 @@ final class WritesCodec {
     }
 
     static Writes decode(ByteReader in) {
+        int flags = in.readByte();
+        Boundaries boundaries = new Boundaries(readInts(in), (flags & ROLLS) != 0, (flags & INFERRED) != 0);
+        EntryDigest digest = new EntryDigest(in.readSigned(), in.readSigned());
         long stampMs = in.readSigned();
         boolean tick = in.readByte() != 0;
         List<Writes.VerdictGroup> groups = readList(in, WritesCodec::readGroup);
@@ -58,7 +69,7 @@ final class WritesCodec {
                 in.readSigned(),
                 new Repeats(readInts(in), readInts(in), readInts(in)),
                 readList(in, WritesCodec::readFound));
-        return new Writes(stampMs, tick, groups, delivered, findings);
+        return new Writes(boundaries, digest, stampMs, tick, groups, delivered, findings);
     }
 
     private static void write(ByteWriter out, int[] values) {

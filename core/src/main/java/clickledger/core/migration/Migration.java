@@ -3,6 +3,7 @@ package clickledger.core.migration;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -17,31 +18,46 @@ public final class Migration {
     /** Only for the entries after the replica's checkpoint: those before it may be of 0.1.0. */
     public static byte[] entry(ShardId shard, byte[] old) {
         return switch (shard.kind()) {
-            case CLICK -> old;
+            case CLICK -> OldClicks.isOld(old) ? OldClicks.entry(old) : old;
             case LEDGER -> OldRecord.isOld(old) ? OldLedger.entry(new OldRecord(old)) : old;
             case CONTROL -> OldRecord.isOld(old) ? OldControl.entry(new OldRecord(old)) : old;
         };
     }
 
+    /** The files that the state names stay as they are. */
+    public static byte[] checkpointState(ShardId shard, byte[] old) {
+        byte[] state = translate(shard, old);
+        if (shard.kind() == ShardId.Kind.CLICK && OldRecord.isOld(old)) {
+            OldClicks.refuseFirstRelease(state);
+        }
+        return state;
+    }
+
+    /** It takes one of 0.1.0 too, which may lie among newer backups, but see {@link #requireRestorable}. */
     public static Snapshot snapshot(Snapshot old) {
-        List<Checkpoint> checkpoints = old.spec().allShards().stream()
-                .map(shard -> checkpoint(shard, old.of(shard)))
-                .toList();
+        List<Checkpoint> checkpoints = new ArrayList<>();
+        for (ShardId shard : old.spec().allShards()) {
+            Checkpoint checkpoint = old.of(shard);
+            checkpoints.add(
+                    new Checkpoint(checkpoint.index(), translate(shard, checkpoint.state()), checkpoint.files()));
+        }
         return new Snapshot(old.spec(), checkpoints, old.leaptMs());
     }
 
-    public static Checkpoint checkpoint(ShardId shard, Checkpoint old) {
-        return new Checkpoint(old.index(), checkpointState(shard, old.state()), old.files());
+    public static void requireRestorable(Snapshot migrated) {
+        migrated.spec()
+                .shards(ShardId.Kind.CLICK)
+                .forEach(
+                        shard -> OldClicks.refuseFirstRelease(migrated.of(shard).state()));
     }
 
-    /** The files that the state names stay as they are. */
-    public static byte[] checkpointState(ShardId shard, byte[] old) {
+    private static byte[] translate(ShardId shard, byte[] old) {
         if (!OldRecord.isOld(old)) {
             return old;
         }
         OldRecord state = new OldRecord(old);
         return switch (shard.kind()) {
-            case CLICK -> state.without("format").as("click.checkpoint");
+            case CLICK -> OldClicks.checkpoint(state);
             case LEDGER -> OldLedger.checkpoint(state);
             case CONTROL -> OldControl.checkpoint(state);
         };

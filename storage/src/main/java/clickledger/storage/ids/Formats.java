@@ -12,10 +12,6 @@ final class Formats {
 
     private Formats() {}
 
-    static String rowsName(long segment) {
-        return String.format(Locale.ROOT, "%s%010d.rows", PREFIX, segment);
-    }
-
     static String locatorName(long segment) {
         return String.format(Locale.ROOT, "%s%010d.locator", PREFIX, segment);
     }

@@ -40,7 +40,7 @@ final class IndexRestorer {
     }
 
     void restore() {
-        keepUnarchivedRows();
+
         int known;
         do {
             known = foundDamaged.size();
@@ -53,18 +53,6 @@ final class IndexRestorer {
                         isWanted(segment) && segments.getFirst().info().number() > 0)
                 .findFirst()
                 .ifPresent(last -> replay(0, last.info().number()));
-    }
-
-    private void keepUnarchivedRows() {
-        for (RowsFile rows : IndexState.decode(state, store, archive).rowsFiles()) {
-            try {
-                if (!archive.holds(rows.info().number())) {
-                    archive.keep(rows);
-                }
-            } catch (DamagedFileException _) {
-                // The replay stops at this segment, and the caller reports what is left.
-            }
-        }
     }
 
     private void replayWanted() {
@@ -127,7 +115,6 @@ final class IndexRestorer {
         long expired = earlier.stream()
                 .filter(segment -> segment.info().lastStampMs() < next.firstStampMs() - ClickRules.HORIZON_MS)
                 .count();
-        return new IndexState(
-                new IndexState.Borders(firstKept, firstKept + expired), next.firstPosition(), earlier, List.of());
+        return new IndexState(new IndexState.Borders(firstKept, firstKept + expired), next.firstPosition(), earlier);
     }
 }

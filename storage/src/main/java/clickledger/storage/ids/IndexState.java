@@ -5,7 +5,6 @@ import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
-import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
@@ -14,14 +13,11 @@ import java.util.List;
 
 /**
  * The index's checkpoint state. It is packed by hand, since a busy shard has 40,000 segments.
- *
- * @param rowsFiles those that a checkpoint of 0.1.0 names. They go with the next checkpoint
  */
-record IndexState(Borders borders, long nextPosition, List<Segment> segments, List<RowsFile> rowsFiles) {
-    static final IndexState EMPTY = new IndexState(new Borders(0, 0), 0, List.of(), List.of());
+record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
+    static final IndexState EMPTY = new IndexState(new Borders(0, 0), 0, List.of());
 
     private static final int FORMAT = 2;
-    private static final int FORMAT_WITH_ROWS_FILES = 1;
 
     /** Two segment numbers, in rising order: the first that is kept, and the first in the horizon. */
     record Borders(long firstKept, long firstLive) {}
@@ -35,17 +31,12 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments, Li
 
     static IndexState decode(byte[] state, FileStore store, ArchivedRows archive) {
         ByteReader in = new ByteReader(state);
-        long format = in.readUnsigned();
-        boolean hasRowsFiles = format == FORMAT_WITH_ROWS_FILES;
-        if (!hasRowsFiles) {
-            FormatVersion.require("the id index's checkpoint", format, FORMAT);
-        }
+        FormatVersion.require("the id index's checkpoint", in.readUnsigned(), FORMAT);
         long firstKept = in.readUnsigned();
-        long firstWithRows = hasRowsFiles ? in.readUnsigned() : Long.MAX_VALUE;
         Borders borders = new Borders(firstKept, in.readUnsigned());
         long nextPosition = in.readUnsigned();
         List<Segment> segments = new ArrayList<>();
-        List<RowsFile> rowsFiles = new ArrayList<>();
+
         for (long number = firstKept; in.hasMore(); number++) {
             SegmentInfo info = new SegmentInfo(
                     number,
@@ -55,15 +46,10 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments, Li
                     in.readUnsigned(),
                     in.readUnsigned());
             int newIds = (int) in.readUnsigned();
-            if (hasRowsFiles) {
-                FileRef rows = readFile(in, Formats.rowsName(number));
-                if (number >= firstWithRows) {
-                    rowsFiles.add(new RowsFile(info, new CheckedFile(store, rows)));
-                }
-            }
+
             segments.add(new Segment(store, archive, info, newIds, readFile(in, Formats.locatorName(number))));
         }
-        return new IndexState(borders, nextPosition, List.copyOf(segments), List.copyOf(rowsFiles));
+        return new IndexState(borders, nextPosition, List.copyOf(segments));
     }
 
     /** Writes the locators that are still unwritten. */

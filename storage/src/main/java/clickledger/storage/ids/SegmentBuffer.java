@@ -126,11 +126,6 @@ final class SegmentBuffer {
         return RowMarks.kindOf(marks[row]) == RowMarks.CLICK ? row : origins.getInt(duplicateAt(row));
     }
 
-    /** How far back a duplicate's previous valid attempt lies. */
-    int segmentsBackOf(int row) {
-        return Math.max(0, -previous.getInt(duplicateAt(row)));
-    }
-
     void appendVerdict(Verdict verdict, long stampMs) {
         int row = addRows(1, stampMs);
         offsets[row] = bytes.size();

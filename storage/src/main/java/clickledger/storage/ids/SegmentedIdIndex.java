@@ -53,7 +53,6 @@ public final class SegmentedIdIndex implements IdIndex {
     private final IdFinder finder;
     private final EntryLookup lookup;
     private final AttemptColumns rows = new AttemptColumns();
-    private @Nullable Format1Size format1Size;
 
     SegmentedIdIndex(Settings settings, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
         this(settings, files, archive, state == null ? IndexState.EMPTY : IndexState.decode(state, files, archive));
@@ -156,13 +155,8 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
-    public boolean openIsFull() {
-        return openRows() >= segmentRows || segments.open().sizeBytes() >= MAX_SEGMENT_BYTES;
-    }
-
-    @Override
-    public boolean openIsFullInFormat1(long stampMs) {
-        return openRows() >= segmentRows || openBytesInFormat1(stampMs) >= Format1Size.FULL_BYTES;
+    public boolean openIsFullWith(int moreRows, int moreBytes) {
+        return openRows() + moreRows >= segmentRows || segments.open().sizeBytes() + moreBytes >= MAX_SEGMENT_BYTES;
     }
 
     @Override
@@ -171,7 +165,7 @@ public final class SegmentedIdIndex implements IdIndex {
             throw new IllegalStateException("an empty segment can't be rolled");
         }
         RawSegment rolled = segments.roll();
-        format1Size = null;
+
         if (openSegment() - table.end() > MAX_UNTABLED) {
             table.update(segments.live());
         }
@@ -224,13 +218,6 @@ public final class SegmentedIdIndex implements IdIndex {
             table.update(live);
             return written;
         };
-    }
-
-    long openBytesInFormat1(long stampMs) {
-        if (format1Size == null) {
-            format1Size = new Format1Size();
-        }
-        return format1Size.of(segments.open(), id -> find(id, stampMs));
     }
 
     long tableBytes() {

@@ -7,12 +7,10 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClickRules;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -42,25 +40,18 @@ final class Segments {
     /** The first segment of the newest durable checkpoint. Locators before it are deleted. */
     private long firstSaved;
 
-    /** Those that the newest durable checkpoint names, if 0.1.0 wrote it. */
-    private List<RowsFile> rowsFiles;
-
-    /** Deleted one for each entry, since there may be hundreds and each takes some 10 ms. */
-    private final Queue<String> obsoleteRowsFiles = new ArrayDeque<>();
-
     Segments(FileStore store, ArchivedRows archive, IndexState state, long bufferBudgetBytes) {
         this.store = store;
         this.archive = archive;
         this.bufferBudgetBytes = bufferBudgetBytes;
         rolled = state.segments();
-        rowsFiles = state.rowsFiles();
+
         firstKept = state.borders().firstKept();
         firstSaved = firstKept;
         firstLive = state.borders().firstLive();
         open = new SegmentBuffer(firstKept + rolled.size(), state.nextPosition());
         firstBuffered = open.number();
         deleteOrphans(state);
-        rowsFiles.stream().filter(rows -> !archive.holds(rows.info().number())).forEach(archive::keep);
     }
 
     SegmentBuffer open() {
@@ -136,9 +127,7 @@ final class Segments {
 
     void expire(long stampMs) {
         nowMs = stampMs;
-        if (!obsoleteRowsFiles.isEmpty()) {
-            store.delete(obsoleteRowsFiles.remove());
-        }
+
         while (firstLive < open.number() && get(firstLive).info().lastStampMs() < stampMs - ClickRules.HORIZON_MS) {
             get(firstLive++).leaveHorizon();
         }
@@ -156,12 +145,11 @@ final class Segments {
     }
 
     IndexState state() {
-        return new IndexState(new IndexState.Borders(firstKept, firstLive), open.nextPosition(), rolled, List.of());
+        return new IndexState(new IndexState.Borders(firstKept, firstLive), open.nextPosition(), rolled);
     }
 
     void saved(long firstInCheckpoint) {
-        rowsFiles.forEach(rows -> obsoleteRowsFiles.add(rows.file().ref().name()));
-        rowsFiles = List.of();
+
         for (; firstSaved < firstInCheckpoint; firstSaved++) {
             store.delete(Formats.locatorName(firstSaved));
         }
@@ -207,7 +195,7 @@ final class Segments {
         for (FileRef file : state.write().files()) {
             named.add(file.name());
         }
-        rowsFiles.forEach(rows -> named.add(rows.file().ref().name()));
+
         for (String name : store.list()) {
             if (name.startsWith(Formats.PREFIX) && !named.contains(name)) {
                 store.delete(name);

@@ -141,7 +141,7 @@ final class IdIndexBenchmark {
             throw new AssertionError("a wrong answer near id " + traffic.ids());
         }
         index.appendAttempts(traffic.rows(), traffic.stampMs(), repeats, (_, _) -> {});
-        if (index.openIsFull()) {
+        if (index.openIsFullWith(0, 0)) {
             roll();
         }
         batchNs.add(System.nanoTime() - startNs);

@@ -163,26 +163,6 @@ class SegmentedIdIndexTest {
         }
     }
 
-    /** The sizes are those that release 0.1.0 gave its own rows for the same traffic. */
-    @Test
-    void theFirstReleasesLogIsMeasuredAsItMeasuredIt() throws Exception {
-        checked.close();
-        checked = new CheckedIndex(CheckedIndex.settings(1_000_000, 1 << 30));
-        Random random = new Random(1);
-        RandomTraffic traffic = new RandomTraffic(random);
-        for (long expectedBytes : List.of(1630906, 1728125, 1825234, 1885156)) {
-            long bytes = 0;
-            for (int entry = 0; entry < 100; entry++) {
-                checked.advance((long) random.nextInt(2) * random.nextInt(600_000));
-                checked.append(traffic.batch(1 + random.nextInt(600), checked.nowMs));
-                checked.append(traffic.verdict());
-                bytes = checked.index.openBytesInFormat1(checked.nowMs);
-            }
-            assertEquals(expectedBytes, bytes);
-            checked.reopen();
-        }
-    }
-
     @Test
     void theTableTakesFourBytesAnIdOnceItStopsGrowingAndShrinksAgain() throws Exception {
         assertTrue(checked.index.memoryBytes() < 2000);

@@ -142,7 +142,7 @@ public final class Archive {
                 .toList();
         return CompletableFuture.allOf(segments.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new ArchiveState(
-                        days, segments.stream().map(CompletableFuture::join).toList(), List.of()));
+                        days, segments.stream().map(CompletableFuture::join).toList()));
     }
 
     /** A file that the last checkpoint named may be lost for good. Waiting for it would only keep the log from being trimmed. */

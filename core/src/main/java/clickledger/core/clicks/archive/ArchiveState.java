@@ -1,6 +1,5 @@
 package clickledger.core.clicks.archive;
 
-import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.FileRef;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,10 +8,9 @@ import java.util.stream.Stream;
  * The archive's part of a checkpoint.
  *
  * @param listed the segments that follow those of the days
- * @param unlisted the segments that are rolled but not yet listed. Only checkpoints of 0.1.0 have any
  */
-public record ArchiveState(List<Day> days, List<ArchivedSegment> listed, List<SegmentInfo> unlisted) {
-    public static final ArchiveState EMPTY = new ArchiveState(List.of(), List.of(), List.of());
+public record ArchiveState(List<Day> days, List<ArchivedSegment> listed) {
+    public static final ArchiveState EMPTY = new ArchiveState(List.of(), List.of());
 
     /** The listed files; those of closed days through their parts. */
     public List<FileRef> files() {

@@ -15,16 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class Catalog {
     private final Days days;
     private final List<ArchivedSegment> listed;
-    private final ArrayDeque<SegmentInfo> unlisted;
+    private final ArrayDeque<SegmentInfo> unlisted = new ArrayDeque<>();
 
     Catalog(ReplicaContext context, ArchiveState state) {
         days = new Days(context.files(), context.spec().calendar(), state.days());
         listed = new ArrayList<>(state.listed());
-        unlisted = new ArrayDeque<>(state.unlisted());
     }
 
     ArchiveState state() {
-        return new ArchiveState(days.all(), List.copyOf(listed), List.copyOf(unlisted));
+        return new ArchiveState(days.all(), List.copyOf(listed));
     }
 
     void rolled(SegmentInfo segment) {

@@ -8,6 +8,7 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -68,10 +69,9 @@ public final class LogDigests {
         verdicts = 0;
     }
 
-    /** Null if the segment was rolled before the checkpoint, which only one of 0.1.0 allows. */
-    @Nullable
+    /** Of a segment that is rolled and not listed. */
     RowsDigest of(long segment) {
-        return rolled.get(segment);
+        return Objects.requireNonNull(rolled.get(segment));
     }
 
     boolean doubts(long segment) {

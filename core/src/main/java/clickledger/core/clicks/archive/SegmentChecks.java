@@ -24,9 +24,7 @@ record SegmentChecks(
     CompletableFuture<ArchivedSegment> check(ArchivedSegment segment) {
         SegmentInfo rolled = catalog.unlisted(segment.number());
         RowsDigest logged = digests.of(segment.number());
-        if (logged == null) {
-            return CompletableFuture.completedFuture(segment);
-        }
+
         return context.loop()
                 .background(() -> findFault(segment, rolled, logged))
                 .thenApply(fault -> {

@@ -78,14 +78,8 @@ public interface IdIndex extends AutoCloseable {
     /** How many attempts and verdicts the open segment holds. */
     int openRows();
 
-    /** Whether the open segment has reached its bound in rows or bytes. Roll it before the next log entry. */
-    boolean openIsFull();
-
-    /**
-     * {@link #openIsFull} as release 0.1.0 judged it, by the size of rows in its own form. Call it after each entry that
-     * the release logged, so that a replay rolls its segments, and so closes its batches, where that did.
-     */
-    boolean openIsFullInFormat1(long stampMs);
+    /** Whether so many more rows and bytes bring the open segment to a bound, so that it must be rolled after them. */
+    boolean openIsFullWith(int rows, int bytes);
 
     /**
      * Closes the open segment, which must not be empty. The next {@link #checkpoint} writes its files. If several

@@ -14,7 +14,8 @@ import java.util.List;
  * A hot ad's is added to this shard's partial count, so its salt is the shard's range of click partitions. Either
  * way the ledger adds what arrives, so an ad may turn hot or cold between any two clicks.
  *
- * <p>A part's size decides where a batch ends, so what is summed here is part of the log's format.
+ * <p>Release 0.2.0 ended a batch wherever {@link #isFull} said so, and logged nothing of it. While its logs are migrated,
+ * that must give the answers that it gave then.
  */
 public final class OpenBatch {
     /** The rest of a part's limit is for the partial counts, which join it at the close. */
@@ -31,7 +32,7 @@ public final class OpenBatch {
     private final ByteWriter[] parts;
 
     private final RecentSums recent;
-    private boolean format1;
+
     private int changes;
     private boolean full;
     private long saltedChanges;
@@ -52,18 +53,14 @@ public final class OpenBatch {
         }
     }
 
-    /** Says whether the changes that follow come from an entry of format 1, in which the sketch picks the hot ads. */
-    public void setFormat1(boolean format1) {
-        this.format1 = format1;
-    }
-
     /** Adds one change. {@code kind} is one of {@link DeltaRows}'s. */
     public void add(long advertiserId, long adId, int minute, int billingPeriod, int kind, long costMicros) {
-        boolean sampled = format1 || changes++ < SAMPLED_CHANGES;
-        boolean leads = sampled && heavyHitters.vote(advertiserId, adId) >= HeavyHitters.HOT_LEAD;
-        if (salting == ClusterSpec.Salting.HOT && !format1) {
+        if (changes++ < SAMPLED_CHANGES) {
+            heavyHitters.vote(advertiserId, adId);
+        }
+        if (salting == ClusterSpec.Salting.HOT) {
             recent.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
-        } else if (salting == ClusterSpec.Salting.ALL || (salting == ClusterSpec.Salting.HOT && leads)) {
+        } else if (salting == ClusterSpec.Salting.ALL) {
             partials.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
             saltedChanges++;
         } else {

@@ -31,10 +31,10 @@ class OpenBatchTest {
     private final Map<Slice, BigInteger> received = new HashMap<>();
 
     @ParameterizedTest
-    @CsvSource({"HOT,false", "HOT,true", "ALL,false", "NONE,false"})
-    void sumsAreExactWhileAdsTurnHotAndCold(Salting salting, boolean format1) {
+    @EnumSource(Salting.class)
+    void sumsAreExactWhileAdsTurnHotAndCold(Salting salting) {
         OpenBatch batch = batch(salting);
-        batch.setFormat1(format1);
+
         Map<Slice, BigInteger> added = new HashMap<>();
         for (int tick = 0; tick < 60; tick++) {
             for (int i = 0; i < 3000; i++) {
@@ -51,7 +51,7 @@ class OpenBatchTest {
         assertThat(received).isEqualTo(added);
         switch (salting) {
             case NONE -> assertThat(batch.rows()).isEqualTo(180_000);
-            case HOT -> assertThat(batch.saltedChanges()).isBetween(format1 ? 70_000L : 66_000L, 74_000L);
+            case HOT -> assertThat(batch.saltedChanges()).isBetween(66_000L, 74_000L);
             case ALL -> assertThat(batch.saltedChanges()).isEqualTo(180_000);
         }
     }
@@ -69,6 +69,19 @@ class OpenBatchTest {
         }
         receive(batch.close(0, 0, 0));
         assertThat(received.values()).containsExactly(packed(1, MAX_COST_MICROS).multiply(BigInteger.valueOf(clicks)));
+    }
+
+    /** A replay of a migrated log must end its batches where 0.2.0 did. */
+    @ParameterizedTest
+    @CsvSource({"HOT,506752", "ALL,192374", "NONE,494283"})
+    void aBatchIsFullWhereItWasIn020(Salting salting, int changes) {
+        OpenBatch batch = batch(salting);
+        int added = 0;
+        for (; !batch.isFull(); added++) {
+            long adId = random.nextInt(3) == 0 ? random.nextInt(3000) : random.nextInt(1 << 30);
+            batch.add(adId % 13 + 1, adId, MINUTE, PERIOD, 0, random.nextInt(1_000_000));
+        }
+        assertThat(added).isEqualTo(changes);
     }
 
     @Test

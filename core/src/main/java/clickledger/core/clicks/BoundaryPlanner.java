@@ -1,0 +1,50 @@
+package clickledger.core.clicks;
+
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.verdicts.VerdictStore;
+import clickledger.core.replica.ReplicaContext;
+import java.util.stream.IntStream;
+
+/** The leader's choice of each entry's {@link Boundaries}. Only the choice is logged, so any release may tune it. */
+final class BoundaryPlanner {
+    private static final long MAX_SEGMENT_AGE_MS = 600_000;
+    private static final long MAX_OPEN_VERDICT_BYTES = 32 << 20;
+
+    /** Ten minutes of ticks, so that an idle shard's log is trimmed, and so is one whose manual clock stands still. */
+    private static final int MAX_TICKS = 1200;
+
+    /** The changes of this many rows fit on top of a batch that is not full. */
+    private static final int MAX_ROWS_UNCHECKED = 16 * Boundaries.STEP;
+
+    private final ClickMachine machine;
+    private final IdIndex ids;
+    private final VerdictStore verdicts;
+    private final int maxTicks;
+    private final int maxRows;
+
+    BoundaryPlanner(ReplicaContext context, ClickMachine machine, IdIndex ids, VerdictStore verdicts) {
+        this.machine = machine;
+        this.ids = ids;
+        this.verdicts = verdicts;
+        int segmentRows = context.spec().segmentRows();
+        maxTicks = Math.min(MAX_TICKS, segmentRows);
+        // Shards fill at the same rate. With segments of one size they would all write their files in the same moment,
+        // and take every core from the clicks.
+        maxRows = segmentRows - segmentRows / 20 * (context.shard().index() % 5);
+    }
+
+    /** For the entry that comes next, with so many attempts and verdicts, and bytes of them. */
+    Boundaries plan(int rows, int bytes, long stampMs, boolean tick) {
+        int[] batchEnds = IntStream.iterate(
+                        machine.batchIsFull() ? 0 : MAX_ROWS_UNCHECKED,
+                        row -> row < rows,
+                        row -> row + MAX_ROWS_UNCHECKED)
+                .toArray();
+        boolean rolls = ids.openRows() + rows >= maxRows
+                || ids.openIsFullWith(rows, bytes)
+                || (ids.openRows() > 0 && stampMs - machine.rolledThroughMs() >= MAX_SEGMENT_AGE_MS)
+                || verdicts.openBytes() >= MAX_OPEN_VERDICT_BYTES
+                || machine.ticksSinceCheckpoint() + (tick ? 1 : 0) >= maxTicks;
+        return new Boundaries(batchEnds, rolls, false);
+    }
+}

@@ -1,0 +1,162 @@
+package clickledger.storage.clicks;
+
+import static clickledger.storage.clicks.LoneShard.START_MS;
+import static clickledger.storage.clicks.Samples.coldClicks;
+import static clickledger.storage.clicks.Samples.voidOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.Header;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.migration.Migration;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica ends batches and segments where the log says, whatever its own limits are. */
+class LoggedBoundariesTest {
+    private static final int SMALL_SEGMENTS = 100;
+    private static final int HUGE_SEGMENTS = 4_000_000;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aReplicaWithOtherLimitsEndsEverythingWhereTheLeaderDid(long seed) {
+        LoneShard leader = afterRandomTraffic(seed);
+
+        assertGoesOnFrom(leader, replay(leader.log));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aLogOf020KeepsItsRollsWhereverItEnds(long seed) {
+        LoneShard leader = afterRandomTraffic(seed);
+        List<byte[]> migrated = leader.log.stream()
+                .map(entry -> Migration.entry(ShardId.click(0), as020(entry)))
+                .toList();
+
+        assertGoesOnFrom(leader, replay(migrated));
+
+        // Here the old release rolled after its last entry, and nothing in the log says so.
+        int rolled = IntStream.range(0, leader.log.size())
+                .filter(index -> rolls(leader.log.get(index)))
+                .skip(seed)
+                .findFirst()
+                .orElseThrow();
+        LoneShard cutShort = replay(migrated.subList(0, rolled + 1));
+        LoneShard thatRolled = replay(leader.log.subList(0, rolled + 1));
+        assertThat(segments(cutShort)).isEqualTo(segments(thatRolled));
+        assertThat(batches(cutShort)).isEqualTo(batches(thatRolled));
+    }
+
+    @Test
+    void noBatchOutgrowsALedgersEntry() {
+        LoneShard leader = shard(HUGE_SEGMENTS);
+        for (int request = 0; request < 3; request++) {
+            String prefix = request + "-";
+            leader.store(IntStream.range(0, 170_000)
+                    .mapToObj(
+                            i -> new Attempt(prefix + i, Long.MAX_VALUE, Long.MAX_VALUE - i, START_MS, 1L << 39, null))
+                    .toArray(Attempt[]::new));
+        }
+
+        assertThat(leader.netClicks()).isEqualTo(510_000);
+        assertThat(leader.ledgers.stream().flatMap(ledger -> ledger.batches.stream()))
+                .allMatch(batch -> batch.rows().length < DeltaBatch.MAX_ROW_BYTES / 2);
+    }
+
+    private static LoneShard afterRandomTraffic(long seed) {
+        Random random = new Random(seed);
+        LoneShard leader = shard(SMALL_SEGMENTS);
+        // Since it never learns of a delivery, its log lets a replay deliver every batch again.
+        leader.ledgers.forEach(ledger -> ledger.losingAnswers = true);
+        long nowMs = START_MS;
+        for (int step = 0; step < 80; step++) {
+            switch (random.nextInt(10)) {
+                case 0 -> leader.store(voidOf("v" + step, random.nextInt(20) + "-0", null));
+                case 1 -> leader.advanceTo(nowMs += random.nextInt(5) == 0 ? 20_000_000 : 400_000);
+                case 2 -> leader.loop().run(random.nextInt(700));
+                case 3 -> leader.call(new SaveCheckpoint());
+                default -> leader.store(coldClicks(random.nextInt(40) + "-", 1 + random.nextInt(90)));
+            }
+        }
+        leader.settle();
+        return leader;
+    }
+
+    private static LoneShard replay(List<byte[]> log) {
+        LoneShard replica = shard(HUGE_SEGMENTS);
+        replica.log.addAll(log);
+        replica.rebuild();
+        replica.settle();
+        return replica;
+    }
+
+    private static void assertGoesOnFrom(LoneShard leader, LoneShard replica) {
+        assertThat(segments(leader)).hasSizeGreaterThan(10);
+        assertThat(segments(replica)).startsWith(segments(leader).toArray(String[]::new));
+        assertThat(batches(replica)).startsWith(batches(leader).toArray(String[]::new));
+    }
+
+    private static LoneShard shard(int segmentRows) {
+        return new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.NONE, segmentRows));
+    }
+
+    private static List<String> segments(LoneShard shard) {
+        List<ArchivedSegment> listed =
+                shard.call(new ReadManifest(0, Long.MAX_VALUE)).segments();
+        return listed.stream().map(segment -> segment.files().toString()).toList();
+    }
+
+    /** Those with rows, since idle replicas differ in how many ticks they have added. */
+    private static List<String> batches(LoneShard shard) {
+        return shard.ledgers.getFirst().batches.stream()
+                .filter(batch -> batch.rows().length > 0)
+                .map(batch -> batch.number() + " " + batch.throughMs() + " " + batch.endPosition() + " "
+                        + HexFormat.of().formatHex(batch.rows()))
+                .toList();
+    }
+
+    private static boolean rolls(byte[] entry) {
+        Header header = Header.read(entry, 0);
+        return header.id().equals("click.log.writes") && entry[header.sizeBytes() + Integer.BYTES] == 1;
+    }
+
+    /** Leaves out what 0.2.0 didn't log: the boundaries and the digest. */
+    private static byte[] as020(byte[] entry) {
+        Header header = Header.read(entry, 0);
+        byte[] body = Arrays.copyOfRange(entry, header.sizeBytes(), entry.length);
+        if (!header.id().equals("click.log.writes")) {
+            return header.id().equals("click.log.listing")
+                    ? oldEntry('l', body.length, body)
+                    : oldEntry('c', 0, new byte[0]);
+        }
+        ByteReader added = new ByteReader(body, Integer.BYTES, body.length);
+        added.readByte();
+        assertThat(added.readUnsigned()).as("batch ends").isZero();
+        added.readSigned();
+        added.readSigned();
+        int recordBytes = ByteBuffer.wrap(body).getInt() + Integer.BYTES - added.position();
+        return oldEntry('w', recordBytes, Arrays.copyOfRange(body, added.position(), body.length));
+    }
+
+    private static byte[] oldEntry(char kind, int recordBytes, byte[] rest) {
+        return ByteBuffer.allocate(2 + Integer.BYTES + rest.length)
+                .put((byte) 2)
+                .put((byte) kind)
+                .putInt(recordBytes)
+                .put(rest)
+                .array();
+    }
+}
