@@ -62,7 +62,9 @@ class CrashAtEveryStepTest {
         }
         schedule.work(20, 2);
         // Files are deleted only after a merge, and that takes several checkpoints with verdicts.
-        for (int round = 0; round < 4; round++) {
+        for (int round = 0;
+                round < 4 || (round < 12 && steps.stream().noneMatch(step -> step.contains("deletes")));
+                round++) {
             schedule.sendVerdicts(1);
             schedule.sendThenSkip(16, 1);
         }

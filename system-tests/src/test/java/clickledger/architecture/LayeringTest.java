@@ -42,6 +42,12 @@ class LayeringTest {
             | java\\.io\\.(File|RandomAccessFile).*
             """, Pattern.COMMENTS);
 
+    private static final Pattern COMMON_POOL = Pattern.compile("""
+            java\\.util\\.concurrent\\.ForkJoinPool\\.commonPool.*
+            | java\\.util\\.concurrent\\.Completable\\w+\\.(\\w+Async|delayedExecutor)\\((?!.*Executor).*
+            | .*\\.parallel(Stream|Sort)?\\(.*
+            """, Pattern.COMMENTS);
+
     @Test
     void eachModuleUsesOnlyThoseBelowIt() {
         layeredArchitecture()
@@ -94,6 +100,21 @@ class LayeringTest {
                 .accessTargetWhere(describe(
                         "it reaches the outside world",
                         (JavaAccess<?> access) -> OUTSIDE_WORLD
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void aNodeLeavesTheCommonPoolAlone() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "clickledger.core..", "clickledger.storage..", "clickledger.cluster..", "clickledger.server..")
+                .should()
+                .accessTargetWhere(describe(
+                        "it runs on the common pool",
+                        (JavaAccess<?> access) -> COMMON_POOL
                                 .matcher(access.getTarget().getFullName())
                                 .matches()))
                 .check(PRODUCT);

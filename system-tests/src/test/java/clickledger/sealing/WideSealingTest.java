@@ -9,6 +9,7 @@ import clickledger.core.ledger.WindowDigest;
 import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.Request;
+import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Recounting;
 import clickledger.core.time.SetClock;
 import java.math.BigInteger;
@@ -94,6 +95,16 @@ class WideSealingTest {
                     case Sealing.SumBuckets sum -> new Sealing.BucketSums(0, buckets(billed, sum.scope(), sum.bits()));
                     case Sealing.SumWindows sum -> new Sealing.WindowSums(0, windows(billed, sum));
                     case Sealing.Adjust adjust -> adjust(adjust.adjustments());
+                    case Sealing.ClosePeriod close ->
+                        new Sealing.ClosedPeriod(
+                                close.period(),
+                                "c",
+                                ADS,
+                                0,
+                                partition(billed).getFirst().total(),
+                                Amounts.ZERO,
+                                Amounts.ZERO,
+                                1);
                     default -> super.answer(node, request);
                 };
             }
@@ -101,7 +112,7 @@ class WideSealingTest {
         cluster.ask(new SetClock(SealingTest.CUT_MS));
         cluster.loop.run(60_000);
 
-        assertThat(cluster.answered).anyMatch(Sealing.ClosePeriod.class::isInstance);
+        assertThat(cluster.ask(new GetPeriod(SealingTest.PERIOD)).seal()).isNotNull();
         assertThat(billed.equals(recounted)).isTrue();
         assertThat(longestAnswer).isLessThan(ADS / 4);
     }

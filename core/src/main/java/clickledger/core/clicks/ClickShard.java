@@ -16,6 +16,8 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.FairQueue;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -55,7 +57,11 @@ public final class ClickShard implements Replica {
         }
     }
 
+    /** Each read scans up to a million rows. One that has waited this long would reach its gateway too late. */
+    private static final FairQueue.Limits TURNS = new FairQueue.Limits(6, 2, 1024, 3500);
+
     private final ReplicaContext context;
+    private final FairQueue queries;
     private final ClickState state;
     private final Leader leader;
     private final EarlyWrites writes;
@@ -69,6 +75,7 @@ public final class ClickShard implements Replica {
 
     private ClickShard(ReplicaContext context, Builder parts, SavedShard saved) {
         this.context = context;
+        queries = new FairQueue(context.loop(), TURNS);
         state = new ClickState(context, parts, saved);
         VoidLookups voidLookups = new VoidLookups(state.ids, context.loop());
         leader = new Leader(
@@ -103,6 +110,7 @@ public final class ClickShard implements Replica {
             case StoreAttempts store -> writes.store(store);
             case StoreVerdicts store -> writes.store(store);
             case AdvanceClock advance -> leader.advance(advance);
+            case Query<?> query -> queries.run(query.caller(), () -> handle(query.request()));
             case ReadStory read -> stories.read(read);
             case ChangeReads.ReadCauses read -> explainer.causes(read);
             case ChangeReads.ReadChanges read -> explainer.changes(read);

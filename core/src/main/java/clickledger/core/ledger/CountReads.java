@@ -84,6 +84,10 @@ public final class CountReads {
     @Format("ledger.top-ads")
     public record TopAds(
             long watermarkMs, List<AdTotal> ads, @Nullable String nextCursor) {
+        /** Whether the ads are still being ranked. That goes on only while someone asks again, with the cursor. */
+        public boolean isUnfinished() {
+            return ads.isEmpty() && nextCursor != null;
+        }
 
         @JsonValue
         PackedPage packed() {

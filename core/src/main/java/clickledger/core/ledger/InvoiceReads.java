@@ -44,6 +44,10 @@ public final class InvoiceReads {
         }
     }
 
+    /** One advertiser's invoices from a period back. Each is numbered as if its period's first in this shard had number 1. */
+    @Format("invoices.list-of-advertiser")
+    public record ListInvoicesOf(long advertiserId, int newestPeriod, int limit) implements Request<Invoices> {}
+
     /** The lines of all the shard's invoices, in order of advertiser, ad and service period. */
     @Format("invoices.list-lines")
     public record ListLines(int period, Page page) implements Request<Lines> {
@@ -75,7 +79,7 @@ public final class InvoiceReads {
     @Format("invoices.line-windows")
     public record LineWindows(List<Sealing.WindowSum> windows) {}
 
-    /** What an invoice bills for earlier days, in order of day, reason and ad. */
+    /** What an invoice bills for earlier days, in order of day, ad and reason. */
     @Format("invoices.read-prior-changes")
     public record ReadPriorChanges(int period, long advertiserId, Page page) implements Request<PriorChangeList> {}
 

@@ -66,6 +66,7 @@ public final class Periods implements Concern {
         return switch (request) {
             case GetPeriod(int period) -> control.read(() -> status(period));
             case ListPeriods list -> control.read(() -> page(list));
+            case GetNumbering get -> control.read(() -> numbering(get));
             case GetFirstOwnPeriod _ -> control.read(this::firstOwnPeriod);
             default -> null;
         };
@@ -119,6 +120,15 @@ public final class Periods implements Concern {
                 .takeWhile(seal -> !seal.clusterId().equals(spec.clusterId()))
                 .count();
         return new GetFirstOwnPeriod.Found(spec.firstPeriod() + (int) restored);
+    }
+
+    private GetNumbering.Found numbering(GetNumbering request) {
+        return new GetNumbering.Found(request.periods().stream()
+                .map(period -> seals.get(period - spec.firstPeriod()))
+                .map(seal -> new GetNumbering.Numbering(
+                        ClusterSpec.seriesOf(seal.clusterId()),
+                        seal.ledgers().get(request.ledgerShard()).firstInvoiceNumber()))
+                .toList());
     }
 
     private int today() {

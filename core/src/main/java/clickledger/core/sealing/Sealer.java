@@ -3,6 +3,8 @@ package clickledger.core.sealing;
 import static clickledger.core.replica.Futures.each;
 
 import clickledger.core.backup.GapKeeper;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.ClosePeriod;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.Sealing.HashPeriod;
@@ -145,6 +147,17 @@ final class Sealer {
     private CompletableFuture<ClosedPeriod> close(ShardId ledger, PartitionSums compared) {
         return context.shards()
                 .callLeader(ledger, new ClosePeriod(period, compared.adjustments()), LEDGER_TIMEOUT_MS)
+                .thenApply(closed -> {
+                    Amounts recounted = compared.partitions().stream()
+                            .map(Sealing.PartitionSum::total)
+                            .reduce(Amounts.ZERO, Amounts::plus);
+                    if (!closed.total().equals(recounted)) {
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                "its invoices add up to " + closed.total() + ", and the recount to " + recounted);
+                    }
+                    return closed;
+                })
                 .exceptionally(failure -> {
                     Refusal refusal = Refusal.of(failure);
                     throw new Refusal(refusal.code(), "closing " + ledger + ": " + refusal.getMessage());

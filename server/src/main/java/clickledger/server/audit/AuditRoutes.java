@@ -170,7 +170,7 @@ public final class AuditRoutes {
                 .orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "an export has no such table"));
         Page page = new Page(call.limit(), call.optionalText("cursor"));
         return seals.of(call.period("period"))
-                .thenCompose(seal -> new AuditTables(node, seal, shard, formatting).read(table, page))
+                .thenCompose(seal -> new AuditTables(node.forCall(call), seal, shard, formatting).read(table, page))
                 .thenApply(rows -> new TableRows(table.columns(), rows.rows(), rows.nextCursor()));
     }
 

@@ -1,8 +1,10 @@
 package clickledger.server.billing;
 
+import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.model.BillingCalendar;
-import clickledger.core.replica.Futures;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetNumbering;
 import clickledger.core.tokens.Role;
 import clickledger.server.billing.InvoiceExport.Format;
 import clickledger.server.billing.InvoiceRoutes.Invoice;
@@ -10,6 +12,7 @@ import clickledger.server.http.Call;
 import clickledger.server.http.Cursors;
 import clickledger.server.http.Download;
 import clickledger.server.http.NodeServices;
+import clickledger.server.http.RenderPool;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import clickledger.server.http.Values;
@@ -17,12 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Invoices for people and for accounting systems: an advertiser's list, the printed page, and whole periods as files. */
 public final class BillingRoutes {
-    private static final int PERIODS_AT_ONCE = 16;
 
     private final NodeServices node;
     private final SealCache seals;
@@ -61,7 +62,7 @@ public final class BillingRoutes {
                 .to(
                         format.contentType,
                         call -> seals.of(call.period("period"))
-                                .thenCompose(seal -> rows.apply(new InvoiceExport(node, seal, format))
+                                .thenCompose(seal -> rows.apply(new InvoiceExport(node.forCall(call), seal, format))
                                         .attachment(
                                                 format.contentType, BillingCalendar.name(seal.period()) + "-" + file)));
     }
@@ -69,8 +70,8 @@ public final class BillingRoutes {
     private CompletableFuture<Reply> print(Call call) {
         long advertiserId = call.id("advertiser");
         return seals.of(call.period("period"))
-                .thenCompose(seal -> SealedInvoices.read(node, seal, advertiserId, Page.first(1))
-                        .thenCompose(found -> new InvoicePrint(node, seal, found.invoice()).reply()));
+                .thenCompose(seal -> SealedInvoices.read(node.forCall(call), seal, advertiserId, Page.first(1))
+                        .thenCompose(found -> new InvoicePrint(node.forCall(call), seal, found.invoice()).reply()));
     }
 
     private CompletableFuture<AdvertiserInvoices> invoicesOfAdvertiser(Call call) {
@@ -78,33 +79,42 @@ public final class BillingRoutes {
         int limit = call.limit();
         PeriodCursor cursor = call.cursor(PeriodCursor.class);
         int newest = cursor == null ? Integer.MAX_VALUE : cursor.newestPeriod();
-        return seals.oldestUnsealed(NodeServices.READ_TIMEOUT_MS)
-                .thenCompose(
-                        open -> collect(advertiserId, Math.min(newest, open.period() - 1), limit, new ArrayList<>()));
+        return seals.oldestUnsealed(NodeServices.READ_TIMEOUT_MS).thenCompose(open -> {
+            int from = Math.min(newest, open.period() - 1);
+            return from < node.spec().firstPeriod()
+                    ? CompletableFuture.completedFuture(new AdvertiserInvoices(List.of(), null))
+                    : node.forCall(call)
+                            .askLedger(advertiserId, new InvoiceReads.ListInvoicesOf(advertiserId, from, limit + 1))
+                            .thenCompose(found -> numbered(advertiserId, found.invoices(), limit));
+        });
     }
 
-    /** Goes back through the periods until it has one invoice more than the page takes. */
-    private CompletableFuture<AdvertiserInvoices> collect(
-            long advertiserId, int newest, int limit, List<Invoice> found) {
-        if (found.size() > limit) {
-            PeriodCursor next = new PeriodCursor((int) found.get(limit).period().toEpochDay());
-            return CompletableFuture.completedFuture(
-                    new AdvertiserInvoices(found.subList(0, limit), Cursors.encode(next)));
-        }
-        if (newest < node.spec().firstPeriod()) {
-            return CompletableFuture.completedFuture(new AdvertiserInvoices(found, null));
-        }
-        List<Integer> periods = IntStream.iterate(
-                        newest, period -> period >= node.spec().firstPeriod(), period -> period - 1)
-                .limit(PERIODS_AT_ONCE)
-                .boxed()
-                .toList();
-        return Futures.each(
-                        periods,
-                        period -> seals.of(period).thenCompose(seal -> SealedInvoices.find(node, seal, advertiserId)))
-                .thenCompose(invoices -> {
-                    invoices.forEach(invoice -> invoice.ifPresent(found::add));
-                    return collect(advertiserId, newest - periods.size(), limit, found);
-                });
+    /** An invoice past the limit is where the next page starts. */
+    private CompletableFuture<AdvertiserInvoices> numbered(
+            long advertiserId, List<InvoiceReads.Invoice> found, int limit) {
+        List<Integer> periods =
+                found.stream().limit(limit).map(InvoiceReads.Invoice::period).toList();
+        return node.ask(
+                        ShardId.CONTROL,
+                        new GetNumbering(node.spec().ledgerShardOf(advertiserId).index(), periods))
+                .thenApplyAsync(
+                        numbering -> {
+                            List<Invoice> page = new ArrayList<>();
+                            for (GetNumbering.Numbering period : numbering.periods()) {
+                                InvoiceReads.Invoice invoice = found.get(page.size());
+                                page.add(Invoice.of(
+                                        invoice,
+                                        period.series(),
+                                        period.firstNumber() + invoice.number() - 1,
+                                        node.spec().currency()));
+                            }
+                            return new AdvertiserInvoices(
+                                    page,
+                                    found.size() > limit
+                                            ? Cursors.encode(new PeriodCursor(
+                                                    found.get(limit).period()))
+                                            : null);
+                        },
+                        RenderPool.EXECUTOR);
     }
 }

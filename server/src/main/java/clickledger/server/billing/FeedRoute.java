@@ -9,6 +9,7 @@ import clickledger.server.http.Call;
 import clickledger.server.http.Cursors;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;
+import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -59,11 +60,12 @@ public final class FeedRoute {
                 || cursor.places().size() != shards) {
             throw Problem.invalid("cursor is from the feed of another cluster");
         }
-        return new Reading(cursor, call.limit()).fill();
+        return new Reading(node.forCall(call), cursor, call.limit()).fill();
     }
 
     /** One request's way through the shards. */
-    private final class Reading {
+    private static final class Reading {
+        private final NodeServices node;
         private final List<Entry> entries = new ArrayList<>();
         private final List<String> places;
         private final int limit;
@@ -72,7 +74,8 @@ public final class FeedRoute {
         private boolean caughtUp = true;
         private long watermarkMs = Long.MAX_VALUE;
 
-        Reading(FeedCursor cursor, int limit) {
+        Reading(NodeServices node, FeedCursor cursor, int limit) {
+            this.node = node;
             this.limit = limit;
             places = new ArrayList<>(cursor.places());
             shard = Math.floorMod(cursor.nextShard(), places.size());
@@ -89,15 +92,17 @@ public final class FeedRoute {
             String place = places.get(shard);
             Page page = new Page(limit - entries.size(), place.isEmpty() ? null : place);
             return node.ask(ShardId.ledger(shard), new EntryReads.ReadFeed(page))
-                    .thenComposeAsync(read -> {
-                        read.entries().forEach(entry -> entries.add(Entry.of(entry)));
-                        places.set(shard, read.nextCursor());
-                        caughtUp &= read.caughtUp();
-                        watermarkMs = Math.min(watermarkMs, read.watermarkMs());
-                        shard = (shard + 1) % places.size();
-                        asked++;
-                        return fill();
-                    });
+                    .thenComposeAsync(
+                            read -> {
+                                read.entries().forEach(entry -> entries.add(Entry.of(entry)));
+                                places.set(shard, read.nextCursor());
+                                caughtUp &= read.caughtUp();
+                                watermarkMs = Math.min(watermarkMs, read.watermarkMs());
+                                shard = (shard + 1) % places.size();
+                                asked++;
+                                return fill();
+                            },
+                            RenderPool.EXECUTOR);
         }
     }
 }

@@ -12,6 +12,7 @@ import clickledger.server.http.Cursors;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;
+import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigInteger;
@@ -40,12 +41,16 @@ public final class InvoiceRoutes {
             BigInteger roundingMicros) {
 
         public static Invoice of(InvoiceReads.Invoice invoice, Seal seal) {
+            return of(invoice, ClusterSpec.seriesOf(seal.clusterId()), invoice.number(), seal.currency());
+        }
+
+        static Invoice of(InvoiceReads.Invoice invoice, String series, long number, String currency) {
             return new Invoice(
-                    ClusterSpec.seriesOf(seal.clusterId()),
-                    invoice.number(),
+                    series,
+                    number,
                     new Id(invoice.advertiserId()),
                     LocalDate.ofEpochDay(invoice.period()),
-                    seal.currency(),
+                    currency,
                     invoice.total().clicks(),
                     invoice.total().voided(),
                     invoice.total().costMicros(),
@@ -99,7 +104,7 @@ public final class InvoiceRoutes {
 
         Page page = LedgerQueries.page(call);
         return seals.of(call.period("period"))
-                .thenCompose(seal -> SealedInvoices.read(node, seal, advertiserId, page)
+                .thenCompose(seal -> SealedInvoices.read(node.forCall(call), seal, advertiserId, page)
                         .thenCompose(found -> LedgerQueries.view(
                                 found.lines(),
                                 () -> new InvoiceWithLines(
@@ -117,30 +122,38 @@ public final class InvoiceRoutes {
         }
         return seals.of(period)
                 .thenCompose(seal -> fill(
-                        seal, cursor == null ? new InvoiceCursor(period, 0, null) : cursor, limit, new ArrayList<>()));
+                        call,
+                        seal,
+                        cursor == null ? new InvoiceCursor(period, 0, null) : cursor,
+                        limit,
+                        new ArrayList<>()));
     }
 
     /** Fills the page from shard after shard. Shards without invoices are passed over, so no page is empty. */
-    private CompletableFuture<Invoices> fill(Seal seal, InvoiceCursor at, int limit, List<Invoice> page) {
+    private CompletableFuture<Invoices> fill(Call call, Seal seal, InvoiceCursor at, int limit, List<Invoice> page) {
         if (at.shard() >= seal.ledgers().size()) {
             return CompletableFuture.completedFuture(new Invoices(page, null));
         }
         Seal.LedgerClose close = seal.ledgers().get(at.shard());
         InvoiceCursor nextShard = new InvoiceCursor(at.period(), at.shard() + 1, null);
         if (close.invoices() == 0) {
-            return fill(seal, nextShard, limit, page);
+            return fill(call, seal, nextShard, limit, page);
         }
         if (page.size() == limit) {
             return CompletableFuture.completedFuture(new Invoices(page, Cursors.encode(at)));
         }
         InvoiceReads.ListInvoices read = new InvoiceReads.ListInvoices(
                 seal.period(), close.firstInvoiceNumber(), new Page(limit - page.size(), at.withinShard()));
-        return node.ask(ShardId.ledger(at.shard()), read).thenComposeAsync(found -> {
-            found.invoices().forEach(invoice -> page.add(Invoice.of(invoice, seal)));
-            InvoiceCursor next = found.nextCursor() == null
-                    ? nextShard
-                    : new InvoiceCursor(at.period(), at.shard(), found.nextCursor());
-            return fill(seal, next, limit, page);
-        });
+        return node.forCall(call)
+                .ask(ShardId.ledger(at.shard()), read)
+                .thenComposeAsync(
+                        found -> {
+                            found.invoices().forEach(invoice -> page.add(Invoice.of(invoice, seal)));
+                            InvoiceCursor next = found.nextCursor() == null
+                                    ? nextShard
+                                    : new InvoiceCursor(at.period(), at.shard(), found.nextCursor());
+                            return fill(call, seal, next, limit, page);
+                        },
+                        RenderPool.EXECUTOR);
     }
 }

@@ -42,8 +42,8 @@ public final class CountDownloads {
         return new Download()
                 .add(() -> header("start"))
                 .add(
-                        cursor -> node.askLedger(
-                                advertiserId, LedgerQueries.counts(call, adId, new Page(PAGE_ROWS, cursor))),
+                        cursor -> node.forCall(call)
+                                .askLedger(advertiserId, LedgerQueries.counts(call, adId, new Page(PAGE_ROWS, cursor))),
                         CountReads.Counts::nextCursor,
                         page -> Csv.rows(page.windows().stream()
                                 .map(window ->
@@ -57,7 +57,7 @@ public final class CountDownloads {
         return new Download()
                 .add(() -> header("ad_id"))
                 .add(
-                        cursor -> node.askLedger(advertiserId, LedgerQueries.topAds(call, new Page(PAGE_ROWS, cursor))),
+                        cursor -> LedgerQueries.topAds(node, call, new Page(PAGE_ROWS, cursor)),
                         CountReads.TopAds::nextCursor,
                         page -> Csv.rows(page.ads().stream()
                                 .map(ad -> row(ad.adId(), ad.total(), page.watermarkMs()))

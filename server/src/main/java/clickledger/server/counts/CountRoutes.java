@@ -85,7 +85,8 @@ public final class CountRoutes {
     private CompletableFuture<Counts> counts(Call call, @Nullable Long adId) {
         long advertiserId = call.id("advertiser");
         CountReads.ReadCounts read = LedgerQueries.counts(call, adId, LedgerQueries.page(call));
-        return node.askLedger(advertiserId, read)
+        return node.forCall(call)
+                .askLedger(advertiserId, read)
                 .thenCompose(counts -> LedgerQueries.view(
                         counts.windows(),
                         () -> new Counts(
@@ -97,9 +98,7 @@ public final class CountRoutes {
     }
 
     private CompletableFuture<Ads> ads(Call call) {
-        long advertiserId = call.id("advertiser");
-        CountReads.ReadTopAds read = LedgerQueries.topAds(call, LedgerQueries.page(call));
-        return node.askLedger(advertiserId, read)
+        return LedgerQueries.topAds(node, call, LedgerQueries.page(call))
                 .thenCompose(top -> LedgerQueries.view(
                         top.ads(),
                         () -> new Ads(

@@ -5,8 +5,10 @@ import clickledger.core.ledger.Page;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
+import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
+import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
 import java.util.List;
 import java.util.Objects;
@@ -46,8 +48,16 @@ public final class LedgerQueries {
                 page);
     }
 
-    public static CountReads.ReadTopAds topAds(Call call, Page page) {
-        return new CountReads.ReadTopAds(call.id("advertiser"), range(call), call.optionalTimeMs(AS_OF.name()), page);
+    /** Asks again for as long as the ads are being ranked and the client waits. */
+    static CompletableFuture<CountReads.TopAds> topAds(NodeServices node, Call call, Page page) {
+        long advertiserId = call.id("advertiser");
+        return node.forCall(call)
+                .askLedger(
+                        advertiserId,
+                        new CountReads.ReadTopAds(advertiserId, range(call), call.optionalTimeMs(AS_OF.name()), page))
+                .thenCompose(top -> top.isUnfinished()
+                        ? topAds(node, call, new Page(page.limit(), top.nextCursor()))
+                        : CompletableFuture.completedFuture(top));
     }
 
     public static TimeRange range(Call call) {
@@ -72,7 +82,7 @@ public final class LedgerQueries {
      */
     public static <V> CompletableFuture<V> view(List<?> rows, Supplier<V> view) {
         return rows.size() > QUICK_ROWS
-                ? CompletableFuture.supplyAsync(view)
+                ? CompletableFuture.supplyAsync(view, RenderPool.EXECUTOR)
                 : CompletableFuture.completedFuture(view.get());
     }
 

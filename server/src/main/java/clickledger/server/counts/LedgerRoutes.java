@@ -87,7 +87,8 @@ public final class LedgerRoutes {
                 LedgerQueries.optionalRange(call),
                 call.optionalPeriod("period"),
                 LedgerQueries.page(call));
-        return node.askLedger(advertiserId, read)
+        return node.forCall(call)
+                .askLedger(advertiserId, read)
                 .thenCompose(page -> LedgerQueries.view(
                         page.entries(),
                         () -> new Ledger(

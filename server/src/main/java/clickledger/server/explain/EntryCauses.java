@@ -15,6 +15,7 @@ import clickledger.server.http.Caller;
 import clickledger.server.http.Cursors;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;
+import clickledger.server.http.RenderPool;
 import clickledger.server.http.Values;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -81,7 +82,7 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
         List<Integer> shards =
                 IntStream.range(0, publish.sources().size()).boxed().toList();
         return Futures.each(shards, shard -> read(shard, from, limit + 1))
-                .thenApplyAsync(causes -> join(causes, limit));
+                .thenApplyAsync(causes -> join(causes, limit), RenderPool.EXECUTOR);
     }
 
     private CompletableFuture<Causes> read(int shard, CauseCursor from, int limit) {

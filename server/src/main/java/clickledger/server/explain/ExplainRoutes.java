@@ -62,6 +62,7 @@ public final class ExplainRoutes {
                                 "The clicks and verdicts that caused a ledger entry")
                         .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
                         .paged()
+                        .costly()
                         .json(ExplainedEntry.class, this::causes),
                 Route.get("/v1/advertisers/{advertiser}/ledger/{entry_id}/causes.csv", "All of those causes, as CSV")
                         .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
@@ -69,9 +70,10 @@ public final class ExplainRoutes {
                 Route.get("/v1/explain", "The ledger entries and invoices that one click has changed")
                         .allow(Role.FRAUD, Role.FINANCE)
                         .query(StoryRoutes.CLICK_ID, StoryRoutes.EVENT_TIME)
+                        .costly()
                         .json(
                                 ExplainedClick.class,
-                                call -> new ClickTrail(node, seals, call.caller())
+                                call -> new ClickTrail(node.forCall(call), seals, call.caller())
                                         .follow(
                                                 StoryRoutes.clickId(call),
                                                 call.optionalTimeMs(StoryRoutes.EVENT_TIME.name()))));
@@ -84,7 +86,7 @@ public final class ExplainRoutes {
         int fromMinute = Objects.requireNonNullElse(call.cursor(WindowCursor.class), new WindowCursor(0))
                 .minute();
         return seals.of(line.period())
-                .thenCompose(_ -> node.askLedger(line.advertiserId(), line))
+                .thenCompose(_ -> node.forCall(call).askLedger(line.advertiserId(), line))
                 .thenApply(sums -> {
                     List<Sealing.WindowSum> rest = sums.windows().stream()
                             .filter(sum -> sum.window().minute() >= fromMinute)
@@ -119,6 +121,6 @@ public final class ExplainRoutes {
     }
 
     private CompletableFuture<EntryCauses> entry(Call call) {
-        return EntryCauses.find(node, call.caller(), call.id("advertiser"), call.text("entry_id"));
+        return EntryCauses.find(node.forCall(call), call.caller(), call.id("advertiser"), call.text("entry_id"));
     }
 }

@@ -13,6 +13,7 @@ import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
+import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
@@ -115,6 +116,7 @@ public final class StoryRoutes {
         return List.of(Route.get("/v1/clicks", "Every attempt and verdict with one click id")
                 .allow(Role.FRAUD, Role.FINANCE)
                 .query(CLICK_ID, EVENT_TIME)
+                .costly()
                 .json(Story.class, this::story));
     }
 
@@ -128,7 +130,8 @@ public final class StoryRoutes {
 
     private CompletableFuture<Story> story(Call call) {
         String clickId = clickId(call);
-        return node.ask(node.spec().clickShardOf(clickId), new ReadStory(clickId, call.optionalTimeMs("event_time")))
-                .thenApply(story -> Story.of(clickId, story));
+        return node.forCall(call)
+                .ask(node.spec().clickShardOf(clickId), new ReadStory(clickId, call.optionalTimeMs("event_time")))
+                .thenApplyAsync(story -> Story.of(clickId, story), RenderPool.EXECUTOR);
     }
 }

@@ -13,6 +13,7 @@ import clickledger.server.http.Id;
 import clickledger.server.http.LogCursor;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
+import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -75,22 +76,26 @@ public final class RawClickRoutes {
         TimeRange range = LedgerQueries.range(call);
         ClickFilter filter =
                 new ClickFilter(advertiserId, call.id("ad"), call.optionalText("source"), range.fromMs(), range.toMs());
-        return fill(new ArrayList<>(), call.limit(), filter, LogCursor.of(call, node.spec()), SEARCHES_A_PAGE);
+        return fill(call, new ArrayList<>(), call.limit(), filter, LogCursor.of(call, node.spec()), SEARCHES_A_PAGE);
     }
 
     private CompletableFuture<RawClicks> fill(
-            List<RawClick> page, int limit, ClickFilter filter, LogCursor at, int searchesLeft) {
+            Call call, List<RawClick> page, int limit, ClickFilter filter, LogCursor at, int searchesLeft) {
         if (at.isEnd(node.spec()) || page.size() == limit || searchesLeft == 0) {
             return CompletableFuture.completedFuture(new RawClicks(page, at.encode(node.spec())));
         }
         Search.SelectAttempts search =
                 new Search.SelectAttempts(filter, at.position(), Long.MAX_VALUE, limit - page.size());
-        return node.ask(ShardId.click(at.shard()), search).thenComposeAsync(found -> {
-            found.attempts().forEach(row -> page.add(RawClick.of(row)));
-            LogCursor next = found.nextPosition() == Long.MAX_VALUE
-                    ? at.nextShard()
-                    : new LogCursor(at.shard(), found.nextPosition());
-            return fill(page, limit, filter, next, searchesLeft - 1);
-        });
+        return node.forCall(call)
+                .ask(ShardId.click(at.shard()), search)
+                .thenComposeAsync(
+                        found -> {
+                            found.attempts().forEach(row -> page.add(RawClick.of(row)));
+                            LogCursor next = found.nextPosition() == Long.MAX_VALUE
+                                    ? at.nextShard()
+                                    : new LogCursor(at.shard(), found.nextPosition());
+                            return fill(call, page, limit, filter, next, searchesLeft - 1);
+                        },
+                        RenderPool.EXECUTOR);
     }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A request, as a handler sees it. A getter throws a {@link Problem} if the client's value is missing or bad. */
 public final class Call {
     private static final int DEFAULT_LIMIT = 1_000;
-    private static final int MAX_LIMIT = 10_000;
+    static final int MAX_LIMIT = 10_000;
     /** A plus sign that the client didn't escape arrives as a space. */
     private static final Pattern SPACE_BEFORE_OFFSET = Pattern.compile("(:\\d\\d(?:\\.\\d+)?) (?=\\d\\d:\\d\\d$)");
 
@@ -32,6 +32,11 @@ public final class Call {
 
     public Caller caller() {
         return Objects.requireNonNull(exchange.caller, "an open route has no caller");
+    }
+
+    /** Whether the client has gone, so that work of several steps should stop. For any thread. */
+    boolean isAbandoned() {
+        return exchange.isAbandoned();
     }
 
     public @Nullable String header(CharSequence name) {

@@ -40,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Channel channel;
+    private final ConnectionTable.Seat seat;
     private final NetworkLoop loop;
     private final Dispatcher dispatcher;
     private final HttpLimits limits;
@@ -60,7 +61,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long requestStartMs = NEVER;
     private long closeAtMs = NEVER;
 
-    Connection(Channel channel, Dispatcher dispatcher, HttpLimits limits) {
+    Connection(Channel channel, ConnectionTable.Seat seat, Dispatcher dispatcher, HttpLimits limits) {
+        this.seat = seat;
         this.channel = channel;
         this.dispatcher = dispatcher;
         this.limits = limits;
@@ -82,6 +84,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             if (message instanceof HttpRequest head && takesRequests) {
                 receiving = dispatcher.open(head, loop);
+                seat.beginRequest(receiving.caller);
                 waiting.add(receiving);
                 takesRequests = receiving.keepAlive;
                 requestStartMs = Elapsed.nowMs();
@@ -108,6 +111,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
+            started.stream()
+                    .filter(exchange -> exchange.stage == Stage.RUNNING)
+                    .forEach(exchange -> exchange.clientLeft(true));
             abandonRequest(Problem.invalid("the connection ended before the request's body did"));
             advance();
         }
@@ -116,6 +122,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         watchdog.cancel(false);
+        started.forEach(exchange -> exchange.clientLeft(false));
         waiting.forEach(Exchange::finish);
         waiting.clear();
         advance();
@@ -213,6 +220,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         started.add(waiting.remove());
         if (next.stage == Stage.RECEIVED) {
             next.stage = Stage.RUNNING;
+            if (inputEnded) {
+                next.clientLeft(true);
+            }
             dispatcher.run(next, loop).thenAcceptAsync(reply -> answered(next, reply), loop);
         }
         return true;
@@ -249,6 +259,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         exchange.finish();
         unsentAnswers--;
         activeAtMs = Elapsed.nowMs();
+        if (isQuiet()) {
+            seat.endRequests();
+        }
         if (!whole) {
             channel.close();
         }

@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -9,7 +10,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +27,11 @@ final class Dispatcher {
     private static final int INLINE_BODY_BYTES = 512 << 10;
 
     private static final int WRITE_OVERHEAD_BYTES = 1 << 10;
-    /** An answer's size is unknown until it is made, so this bounds how many are being made. */
-    private static final int READ_OVERHEAD_BYTES = 32 << 10;
+    /** The longest head. */
+    private static final int READ_OVERHEAD_BYTES = 16 << 10;
+
+    /** With the time for the read itself, a client has its answer or a refusal within ten seconds. */
+    private static final long MAX_WAIT_FOR_ROOM_MS = 5000;
 
     private final RouteTable router;
     private final AuditLog audit = new AuditLog();
@@ -33,25 +39,27 @@ final class Dispatcher {
     private final HttpServer.Observer observer;
     private final Executor largeBodies;
     private final MemoryBudget bodies;
-    private final MemoryBudget answers;
+    private final MemoryBudget reads;
+    private final AnswerBudget answers;
 
     Dispatcher(HttpServer.Service service, HttpLimits limits, Executor largeBodies) {
         router = new RouteTable(service.routes());
         authenticator = service.authenticator();
         observer = service.observer();
         this.largeBodies = largeBodies;
-        bodies = new MemoryBudget(limits.bodyBytes());
-        answers = new MemoryBudget(limits.answerBytes());
+        bodies = new MemoryBudget(limits.bodyBytes(), 4);
+        reads = new MemoryBudget(limits.answerBytes() / 2, 1);
+        answers = new AnswerBudget(limits.answerBytes());
     }
 
     long heldBytes() {
-        return bodies.usedBytes() + answers.usedBytes();
+        return bodies.usedBytes() + reads.usedBytes() + answers.usedBytes();
     }
 
     /** An exchange that is ready for its body, or already answered with a refusal. */
     Exchange open(HttpRequest head, NetworkLoop loop) {
         boolean write = head.method().equals(HttpMethod.POST);
-        Exchange exchange = new Exchange(head, (write ? bodies : answers).new Lease());
+        Exchange exchange = new Exchange(head, (write ? bodies : reads).new Lease());
         try {
             if (head.decoderResult().isSuccess()) {
                 route(exchange, loop, write ? WRITE_OVERHEAD_BYTES : READ_OVERHEAD_BYTES);
@@ -113,6 +121,7 @@ final class Dispatcher {
             exchange.caller = identify(exchange, head.headers().get(HttpHeaderNames.AUTHORIZATION));
             authorize(exchange.caller, route, match.variables().get("advertiser"));
             QueryCheck.check(exchange.asked.uri(), route.parameters());
+            exchange.lease.assignTo(exchange.caller);
             exchange.lease.take(overheadBytes);
         }
         if (route.admission() != null) {
@@ -149,12 +158,32 @@ final class Dispatcher {
         }
     }
 
-    private static CompletableFuture<Reply> handle(Exchange exchange, Bytes body, NetworkLoop loop) {
+    private CompletableFuture<Reply> handle(Exchange exchange, Bytes body, NetworkLoop loop) {
         Call call = new Call(exchange, body, loop);
-        return Objects.requireNonNull(exchange.route).handler().handle(call);
+        Route route = Objects.requireNonNull(exchange.route);
+        if (!route.method().equals(HttpMethod.GET)) {
+            return route.handler().handle(call);
+        }
+        // Each open route has a share of its own, so that a flood of one leaves the readiness check alone.
+        AnswerBudget.Room room = answers
+        .new Room(exchange.caller == null ? route.path() : exchange.caller.name(), route.answerBytes(call));
+        exchange.room = room;
+        CompletableFuture<Done> reserved = room.reserve();
+        if (reserved.isDone()) {
+            return reserved.thenCompose(_ -> route.handler().handle(call));
+        }
+        Future<?> timer = loop.schedule(room::giveUp, MAX_WAIT_FOR_ROOM_MS, TimeUnit.MILLISECONDS);
+        return reserved.thenComposeAsync(
+                _ -> {
+                    timer.cancel(false);
+                    return call.isAbandoned()
+                            ? CompletableFuture.failedFuture(Problem.abandoned())
+                            : route.handler().handle(call);
+                },
+                loop);
     }
 
-    private static CompletableFuture<Reply> handleLarge(Exchange exchange, Body body, NetworkLoop loop) {
+    private CompletableFuture<Reply> handleLarge(Exchange exchange, Body body, NetworkLoop loop) {
         return handle(exchange, Objects.requireNonNull(body.unpack(Integer.MAX_VALUE)), loop);
     }
 

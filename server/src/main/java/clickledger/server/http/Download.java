@@ -32,8 +32,9 @@ public final class Download implements Reply.Chunks {
             Function<@Nullable String, CompletableFuture<P>> read,
             Function<P, @Nullable String> nextCursor,
             Function<P, byte[]> render) {
-        parts.add(at ->
-                read.apply(at).thenApplyAsync(page -> new Piece(render.apply(page), nextCursor.apply(page), true)));
+        parts.add(at -> read.apply(at)
+                .thenApplyAsync(
+                        page -> new Piece(render.apply(page), nextCursor.apply(page), true), RenderPool.EXECUTOR));
         return this;
     }
 

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its answer on their way through a {@link Connection}. It belongs to that connection's thread, but is lent to the handler while it runs. */
@@ -23,6 +24,9 @@ final class Exchange {
 
     /** A request as it came, which is many objects and is not needed for the answer. */
     record Asked(HttpRequest head, QueryStringDecoder uri) {}
+
+    /** A client that closes its connection looks like one that has only ended its input, and which may wait for a quick answer. */
+    private static final long HALF_CLOSED_PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
 
     final boolean headOnly;
     final HttpVersion version;
@@ -55,6 +59,12 @@ final class Exchange {
     @Nullable
     Reply reply;
 
+    /** Set when a read starts. */
+    AnswerBudget.@Nullable Room room;
+
+    private volatile long abandonedAtNs;
+    private volatile boolean leaving;
+
     Exchange(HttpRequest head, MemoryBudget.Lease lease) {
         this.lease = lease;
         asked = new Asked(
@@ -70,17 +80,36 @@ final class Exchange {
         reply = answer;
         body = null;
         lease.release();
-        lease.charge(answer.body().length);
+        leaving = false;
+        if (room == null) {
+            lease.charge(answer.body().length);
+        } else if (answer.rest() == null) {
+            room.resize(answer.body().length);
+        }
         // A client that was never told to continue may or may not send its body, so the next byte is ambiguous.
         keepAlive &= !owesContinue && answer.status() != 413;
     }
 
     /** Frees what is held for an answer that is sent, or never will be. */
     void finish() {
+        clientLeft(false);
         lease.release();
+        if (room != null) {
+            room.resize(0);
+        }
         if (reply != null && reply.rest() != null) {
             reply.rest().close();
         }
+    }
+
+    /** Once a streamed answer has begun, writing it tells whether a client that may still read does so. */
+    void clientLeft(boolean mayStillRead) {
+        abandonedAtNs = System.nanoTime() + (mayStillRead ? HALF_CLOSED_PATIENCE_NS : 0);
+        leaving = true;
+    }
+
+    boolean isAbandoned() {
+        return leaving && System.nanoTime() - abandonedAtNs >= 0;
     }
 
     boolean takesBatches() {

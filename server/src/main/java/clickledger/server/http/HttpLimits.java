@@ -1,10 +1,12 @@
 package clickledger.server.http;
 
+import clickledger.storage.disk.Descriptors;
+
 /**
  * What clients may cost the server.
  *
  * @param bodyBytes the memory for all requests with a body, from their first byte until they are answered
- * @param answerBytes the memory for all other requests and their answers, until the client has taken them
+ * @param answerBytes the memory for the answers to reads, until the client has taken them; half as much again is for their requests
  * @param slowMs how long a request's head may take; its body or an answer may take this and a second for each 128 KiB
  * @param idleMs how long a connection may be unused
  */
@@ -16,7 +18,7 @@ public record HttpLimits(long bodyBytes, long answerBytes, int connections, long
         return new HttpLimits(
                 Math.clamp(heapBytes / 8, 48 * MIB, 256 * MIB),
                 Math.clamp(heapBytes / 16, 16 * MIB, 128 * MIB),
-                Math.clamp(heapBytes / (16 << 10), 1_024, 100_000),
+                (int) Math.min(Math.clamp(heapBytes / (64 << 10), 1_024, 100_000), Descriptors.FOR_CLIENTS),
                 10_000,
                 300_000);
     }

@@ -4,6 +4,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -14,6 +15,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -29,6 +31,7 @@ public final class HttpServer implements AutoCloseable {
     /** Few, since a busy thread is woken less often for the same work. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
+    private static final AttributeKey<ConnectionTable.Seat> SEAT = AttributeKey.valueOf("seat");
     private static final int BACKLOG = 16_384;
     private static final int MAX_LINE_BYTES = 4 << 10;
     private static final int MAX_HEADER_BYTES = 12 << 10;
@@ -47,6 +50,7 @@ public final class HttpServer implements AutoCloseable {
     private final EventLoopGroup loops;
     private final Dispatcher dispatcher;
     private final ChannelGroup connections;
+    private final ConnectionTable table;
     private final Channel listener;
 
     /** Hears of each answer, on a network thread. The route is null if none matched. */
@@ -65,6 +69,7 @@ public final class HttpServer implements AutoCloseable {
     public HttpServer(InetSocketAddress address, @Nullable SslContext tls, HttpLimits limits, Service service) {
         this.limits = limits;
         this.tls = tls;
+        table = new ConnectionTable(limits.connections());
         loops = NetworkLoop.group(THREADS, service.beatMs());
         dispatcher = new Dispatcher(service, limits, largeBodies);
         connections = new DefaultChannelGroup(loops.next(), true);
@@ -75,6 +80,12 @@ public final class HttpServer implements AutoCloseable {
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .handler(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object accepted) {
+                        admit(context, (Channel) accepted);
+                    }
+                })
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -97,7 +108,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     public int connections() {
-        return connections.size();
+        return table.size();
     }
 
     /** The memory that requests and their answers hold now. */
@@ -112,11 +123,20 @@ public final class HttpServer implements AutoCloseable {
         stopThreads();
     }
 
-    private void accept(Channel channel) {
-        if (connections.size() >= limits.connections()) {
-            channel.close();
+    /** Runs on the accepting thread, which could otherwise take all descriptors before any other had counted them. */
+    private void admit(ChannelHandlerContext listening, Channel channel) {
+        ConnectionTable.Seat seat = table.admit(channel);
+        if (seat == null) {
+            channel.unsafe().closeForcibly();
             return;
         }
+        channel.attr(SEAT).set(seat);
+        listening.fireChannelRead(channel);
+    }
+
+    private void accept(Channel channel) {
+        ConnectionTable.Seat seat = channel.attr(SEAT).get();
+        channel.closeFuture().addListener(_ -> table.closed(seat));
         connections.add(channel);
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
@@ -125,7 +145,7 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxInitialLineLength(MAX_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_CHUNK_BYTES);
-        Connection connection = new Connection(channel, dispatcher, limits);
+        Connection connection = new Connection(channel, seat, dispatcher, limits);
         HttpRequestDecoder decoder = new HttpRequestDecoder(decoding) {
             @Override
             public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {

@@ -1,14 +1,20 @@
 package clickledger.server.http;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A number of bytes that requests share. Safe for any thread. */
+/** A number of bytes that requests share, of which one token's can't take all. Safe for any thread. */
 final class MemoryBudget {
     private final long limit;
+    private final int heldPerFree;
     private final AtomicLong used = new AtomicLong();
+    private final Map<String, Long> usedByToken = new ConcurrentHashMap<>();
 
-    MemoryBudget(long limit) {
+    /** A token may hold {@code heldPerFree} times as much as it leaves free, so each further one still finds room. */
+    MemoryBudget(long limit, int heldPerFree) {
         this.limit = limit;
+        this.heldPerFree = heldPerFree;
     }
 
     long usedBytes() {
@@ -17,12 +23,19 @@ final class MemoryBudget {
 
     /** What one request holds of the budget. One thread uses it at a time. */
     final class Lease {
+        private String token = Caller.NOBODY;
         private long held;
+
+        /** Call it while nothing is held. */
+        void assignTo(Caller caller) {
+            token = caller.name();
+        }
 
         /** Refuses early what could not be {@link #take taken} now. */
         void requireRoom(long bytes) {
-            if (used.get() + bytes > limit) {
-                throw Problem.overloaded("this node has no memory for more requests now; send it again");
+            long left = limit - used.get() - bytes;
+            if (bytes > 0 && usedByToken.getOrDefault(token, 0L) + bytes > heldPerFree * left) {
+                throw Problem.overloaded("this node has no memory for more requests of this token now; send it again");
             }
         }
 
@@ -34,8 +47,11 @@ final class MemoryBudget {
 
         /** Counts memory that is in use already, and so can't be refused. */
         void charge(long bytes) {
-            used.addAndGet(bytes);
-            held += bytes;
+            if (bytes != 0) {
+                used.addAndGet(bytes);
+                usedByToken.merge(token, bytes, (before, more) -> before + more == 0 ? null : before + more);
+                held += bytes;
+            }
         }
 
         void release() {

@@ -53,6 +53,10 @@ public final class Problem extends RuntimeException {
         return new Problem(503, "unavailable", detail);
     }
 
+    static Problem abandoned() {
+        return unavailable("the connection was closed before this read was done");
+    }
+
     public static Problem of(Refusal refusal) {
         String detail = String.valueOf(refusal.getMessage());
         return switch (refusal.code()) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roles who may call it; empty if it needs no token
  * @param audited whether each call is logged with its caller
+ * @param costly whether each call counts as a page of the largest size, so that a token runs few at once
  * @param admission refuses a write, by throwing a {@link Problem}, before its body is read; null on other routes
  */
 public record Route(
@@ -30,12 +31,16 @@ public record Route(
         String summary,
         Set<Role> roles,
         boolean audited,
+        boolean costly,
         List<Parameter> parameters,
         int maxBodyBytes,
         @Nullable Runnable admission,
         @Nullable Content takes,
         Content answers,
         Handler handler) {
+
+    /** A ledger entry as JSON, which is the widest usual row. */
+    private static final long ROW_BYTES = 400;
 
     /** Answers a request. It is called on a network thread, and must not block. */
     public interface Handler {
@@ -70,6 +75,12 @@ public record Route(
         return admission != null;
     }
 
+    /** The room to reserve for the answer to a read. */
+    long answerBytes(Call call) {
+        long rows = parameters.contains(Parameter.LIMIT) ? call.limit() : 0;
+        return AnswerBudget.SMALL_BYTES + ROW_BYTES * (costly ? Call.MAX_LIMIT : rows);
+    }
+
     /** Gathers a route's parts. {@link #json} or {@link #to} ends it. */
     public static final class Builder {
         private static final int SMALL_BODY_BYTES = 64 << 10;
@@ -80,6 +91,7 @@ public record Route(
         private final Set<Role> roles = EnumSet.of(Role.OPERATOR);
         private final List<Parameter> parameters = new ArrayList<>();
         private boolean audited;
+        private boolean costly;
         private int maxBodyBytes = SMALL_BODY_BYTES;
         private @Nullable Runnable admission;
         private @Nullable Content takes;
@@ -103,6 +115,11 @@ public record Route(
 
         public Builder audited() {
             audited = true;
+            return this;
+        }
+
+        public Builder costly() {
+            costly = true;
             return this;
         }
 
@@ -136,7 +153,9 @@ public record Route(
             return build(new Content(Json.CONTENT_TYPE, view), handler);
         }
 
+        /** An answer that is not JSON is streamed in pages of the largest size, unless it is one of the node's own few files. */
         public Route to(String mediaType, Handler handler) {
+            costly |= !roles.isEmpty() && !mediaType.equals(Json.CONTENT_TYPE);
             return build(new Content(mediaType, null), handler);
         }
 
@@ -147,6 +166,7 @@ public record Route(
                     summary,
                     EnumSet.copyOf(roles),
                     audited,
+                    costly,
                     List.copyOf(parameters),
                     maxBodyBytes,
                     admission,

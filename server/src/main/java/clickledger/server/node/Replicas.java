@@ -17,10 +17,16 @@ import clickledger.storage.verdicts.RunVerdictStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Joins each kind of shard's logic with its storage. */
 public final class Replicas {
+    /** They read files for lookups of old ids while a shard's loop waits, so they share their queue with nothing else. */
+    private static final Executor ID_READERS = idReaders();
+
     private Replicas() {}
 
     public static Replica.Factory factory(NodeConfig config, ShardId shard) {
@@ -30,7 +36,7 @@ public final class Replicas {
                         SegmentedIdIndex.factory(
                                 config.idBytes() / clickReplicasPerNode(config),
                                 config.heapBytes() * 3 / 8 / clickReplicasPerNode(config),
-                                ForkJoinPool.commonPool()),
+                                ID_READERS),
                         RunVerdictStore::open,
                         new ParquetArchive());
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(config.heapBytes()));
@@ -54,5 +60,20 @@ public final class Replicas {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** With the queue full, the waiting loop reads by itself. */
+    private static Executor idReaders() {
+        int threads = Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threads,
+                threads,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(4096),
+                Thread.ofPlatform().name("id-read-", 0).daemon().factory(),
+                new ThreadPoolExecutor.CallerRunsPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 }

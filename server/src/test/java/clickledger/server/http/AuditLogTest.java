@@ -60,7 +60,7 @@ class AuditLogTest {
     private void answer(Route.Builder builder, Caller caller, int status) {
         Route route = builder.to("text/plain", _ -> new CompletableFuture<>());
         Exchange exchange = new Exchange(
-                new DefaultHttpRequest(HttpVersion.HTTP_1_1, route.method(), "/"), new MemoryBudget(1).new Lease());
+                new DefaultHttpRequest(HttpVersion.HTTP_1_1, route.method(), "/"), new MemoryBudget(1, 1).new Lease());
         exchange.route = route;
         exchange.caller = caller;
         exchange.variables = Map.of("period", "2027-01-05");

@@ -80,16 +80,18 @@ class ConnectionTest {
         }
     }
 
+    /** Without the room of the request that asks. */
     private double heldBytes() {
         String name = "clickledger_http_held_bytes ";
         return cluster.client()
-                .get("/metrics")
-                .text()
-                .lines()
-                .filter(line -> line.startsWith(name))
-                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
-                .findAny()
-                .orElseThrow();
+                        .get("/metrics")
+                        .text()
+                        .lines()
+                        .filter(line -> line.startsWith(name))
+                        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                        .findAny()
+                        .orElseThrow()
+                - AnswerBudget.SMALL_BYTES;
     }
 
     private RawConnection connect() throws IOException {

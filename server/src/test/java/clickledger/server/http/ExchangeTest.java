@@ -17,7 +17,7 @@ class ExchangeTest {
         String asNettyReadsIt = new String(("/v1/clicks?source=" + source).getBytes(UTF_8), ISO_8859_1);
         Exchange exchange = new Exchange(
                 new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, asNettyReadsIt),
-                new MemoryBudget(1).new Lease());
+                new MemoryBudget(1, 1).new Lease());
         assertThat(exchange.asked.uri().parameters().get("source")).containsExactly("Zürich");
     }
 }

@@ -14,6 +14,7 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -156,6 +157,9 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     @Override
     @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
+        if (request instanceof Query<R> query) {
+            return callLeader(shard, query.request(), timeoutMs);
+        }
         requests.add(request);
         try {
             Object answer = answers.getOrDefault(request.getClass(), (_, _) -> {

@@ -30,7 +30,6 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     /** The names that {@link #draftOf} gives, and no others, since the folder may hold somebody's files. */
     private static final String DRAFTS = "*.????????-????-????-????-????????????" + DRAFT_SUFFIX;
 
-    private static final int MAX_OPEN_FILES = 1024;
     private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
     /** Large reads go in pieces, because the JDK keeps a native buffer of the largest read for each thread. */
@@ -50,7 +49,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     public DiskFileStore(Path directory) {
         this.directory = directory;
         open = Caffeine.newBuilder()
-                .maximumSize(MAX_OPEN_FILES)
+                .maximumSize(Descriptors.FOR_A_REPLICAS_FILES)
                 .expireAfterAccess(IDLE_FILE_CLOSES)
                 .scheduler(Scheduler.systemScheduler())
                 .executor(Runnable::run)

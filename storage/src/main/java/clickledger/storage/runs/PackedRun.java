@@ -54,11 +54,24 @@ final class PackedRun implements Run {
     }
 
     @Override
+    public RowCursor adHours() {
+        return file.table(AD_HOURS);
+    }
+
+    RowCursor advertiserMinutes() {
+        return file.table(ADVERTISER_MINUTES);
+    }
+
+    RowCursor adMinutes() {
+        return file.table(AD_MINUTES);
+    }
+
+    @Override
     public void sum(Selection selection, Grouping grouping, Consumer<Row> into) {
         boolean byAd = grouping == Grouping.BY_AD;
         boolean allAds = selection.adId() == Selection.ALL_ADS;
-        boolean wholeRun = hasAllPublishes(selection);
-        RowCursor rollUp = file.table(byAd ? AD_HOURS : allAds ? ADVERTISER_MINUTES : AD_MINUTES);
+        boolean wholeRun = selection.hasAllPublishes(summary);
+        RowCursor rollUp = byAd ? adHours() : allAds ? advertiserMinutes() : adMinutes();
         RowCursor entries = entries();
         int hour = Math.max(selection.firstHour(), Row.hourOf(summary.firstMinute()));
         int lastHour = Math.min(selection.lastHour(), Row.hourOf(summary.lastMinute()));
@@ -83,7 +96,7 @@ final class PackedRun implements Run {
         int end = Math.min(selection.lastHour(), Row.hourOf(summary.lastMinute())) + 1;
         int firstWhole = selection.hasWholeHour(summary, first) ? first : first + 1;
         int endWhole = selection.hasWholeHour(summary, end - 1) ? end : end - 1;
-        if (!hasAllPublishes(selection) || firstWhole >= endWhole) {
+        if (!selection.hasAllPublishes(summary) || firstWhole >= endWhole) {
             return roughRows(ENTRIES, selection, first, end) + 1;
         }
         return roughRows(ENTRIES, selection, first, firstWhole)
@@ -100,10 +113,6 @@ final class PackedRun implements Run {
         int firstPage = pages.lastBelow(0, key);
         key.hour = endHour;
         return (long) (pages.lastBelow(firstPage, key) - firstPage) * TableWriter.PAGE_ROWS;
-    }
-
-    private boolean hasAllPublishes(Selection selection) {
-        return selection.hasPublish(summary.firstPublish()) && selection.hasPublish(summary.lastPublish());
     }
 
     /** A sum by ad stands at its hour's first minute, which a selection may lack if the run has nothing there. */

@@ -15,20 +15,31 @@ import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.model.BillingCalendar;
 import java.util.List;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a ledger replica's runs and statements as packed files. {@code docs/internals/ledger.md} has the format. */
 public final class PackedRunStore implements RunStore {
+    private static final Logger LOG = LoggerFactory.getLogger(PackedRunStore.class);
     private static final String IN_MEMORY = "unwritten.run";
 
     private final FileStore files;
 
+    private final Function<CheckedFile.Writer, RollUps> rollUps;
+
     public PackedRunStore(FileStore files) {
+        this(files, RollUps::new);
+    }
+
+    PackedRunStore(FileStore files, Function<CheckedFile.Writer, RollUps> rollUps) {
+        this.rollUps = rollUps;
         this.files = files;
     }
 
     @Override
     public Packer pack() {
-        RunWriter writer = new RunWriter(new MemoryFileStore(), IN_MEMORY);
+        RunWriter writer = new RunWriter(new MemoryFileStore(), IN_MEMORY, rollUps);
         return new Packer() {
             @Override
             public void add(Row entry) {
@@ -39,7 +50,8 @@ public final class PackedRunStore implements RunStore {
             public Run finish(Publish publish) {
                 try (writer) {
                     writer.addPublish(publish.watermarkMs(), publish.recordedAtMs(), Wire.pack(publish));
-                    return writer.finish(publish.number());
+                    PackedRun run = writer.finish(publish.number());
+                    return withRightRollUps(run, sums -> write(new MemoryFileStore(), IN_MEMORY, List.of(run), sums));
                 }
             }
         };
@@ -53,13 +65,34 @@ public final class PackedRunStore implements RunStore {
         if (runs.size() == 1) {
             return ((PackedRun) runs.getFirst()).copyTo(files, name);
         }
+        return withRightRollUps(write(files, name, runs, rollUps), sums -> write(files, name, runs, sums));
+    }
+
+    /** A second try mends a passing fault, and gives the bytes that other replicas have. After a bug, reads do without. */
+    private PackedRun withRightRollUps(
+            PackedRun run, Function<Function<CheckedFile.Writer, RollUps>, PackedRun> writeAgain) {
+        if (RollUpCheck.holds(run)) {
+            return run;
+        }
+        LOG.error(
+                "The roll-ups of publishes {} to {} differ from their entries, and are written again",
+                run.summary().firstPublish(),
+                run.summary().lastPublish());
+        PackedRun again = writeAgain.apply(rollUps);
+        return RollUpCheck.holds(again) ? again : writeAgain.apply(RollUps::none);
+    }
+
+    private static PackedRun write(
+            FileStore store, String name, List<Run> runs, Function<CheckedFile.Writer, RollUps> sums) {
+        long firstPublish = runs.getFirst().summary().firstPublish();
+        long lastPublish = runs.getLast().summary().lastPublish();
         long entries = runs.stream().mapToLong(run -> run.summary().entries()).sum();
-        try (RunWriter writer = new RunWriter(files, name)) {
+        try (RunWriter writer = new RunWriter(store, name, sums)) {
             for (RowCursor merged = MergedCursor.over(runs); merged.next(); ) {
                 writer.add(merged.row());
             }
             runs.forEach(run -> copyPublishes((PackedRun) run, writer));
-            Run result = writer.finish(firstPublish);
+            PackedRun result = writer.finish(firstPublish);
             if (result.summary().entries() != entries || result.summary().lastPublish() != lastPublish) {
                 throw new IllegalStateException("merging " + entries + " entries gave " + result.summary());
             }

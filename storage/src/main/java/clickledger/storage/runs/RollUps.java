@@ -11,7 +11,7 @@ import java.util.List;
  * Sums a run's entries as they are written, an hour at a time. Only an advertiser's or an ad's hour of many entries is
  * rolled up: the long tail would double the file, and is as quick to read from the entries.
  */
-final class RollUps {
+class RollUps {
     static final int MIN_ENTRIES = 256;
 
     private final Minutes advertiserMinutes;
@@ -118,5 +118,13 @@ final class RollUps {
             used = 0;
             entries = 0;
         }
+    }
+
+    /** Rolls up nothing, so that reads use the entries. */
+    static RollUps none(CheckedFile.Writer file) {
+        return new RollUps(file) {
+            @Override
+            void add(Row entry) {}
+        };
     }
 }

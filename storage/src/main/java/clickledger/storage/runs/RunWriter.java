@@ -9,6 +9,7 @@ import clickledger.core.ledger.store.RunSummary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Writes a {@link PackedRun}: entries in key order, then publishes in order. */
 final class RunWriter implements AutoCloseable {
@@ -23,11 +24,11 @@ final class RunWriter implements AutoCloseable {
     private int firstPeriod = Integer.MAX_VALUE;
     private int lastPeriod = Integer.MIN_VALUE;
 
-    RunWriter(FileStore store, String name) {
+    RunWriter(FileStore store, String name, Function<CheckedFile.Writer, RollUps> rollUpsOf) {
         this.store = store;
         file = new CheckedFile.Writer(store, name);
         table = new TableWriter(file);
-        rollUps = new RollUps(file);
+        rollUps = rollUpsOf.apply(file);
     }
 
     void add(Row entry) {

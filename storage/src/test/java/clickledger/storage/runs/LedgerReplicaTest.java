@@ -23,6 +23,8 @@ import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.math.BigInteger;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LedgerReplicaTest {
@@ -352,6 +355,35 @@ class LedgerReplicaTest {
         }
         assertThat(refusalOf(new CountReads.ReadTopAds(17, TimeRange.ALL, null, new Page(1, cursor))))
                 .isEqualTo(Refusal.Code.INVALID);
+    }
+
+    @Test
+    void aPageOfCountsReadsNoFileOfLaterDays() {
+        for (int day = 0; day < 40; day++) {
+            send(
+                    NOON_MS + day * BillingCalendar.DAY_MS + 1,
+                    new Delta(17, 4211, MINUTE + day * 1440, DAY + day, DeltaRows.ON_TIME, 1, 1));
+        }
+        shard.loop().run(0);
+        shard.restart();
+        shard.files().delete("publishes-33-40.run");
+
+        assertThat(counts().windows()).hasSize(10);
+    }
+
+    @Test
+    void oneTokensReadsDelayAnothersByAFewAtMost() {
+        send(NOON_MS + 1, CLICK);
+        EntryReads.ReadEntries read = new EntryReads.ReadEntries(17, null, TimeRange.ALL, null, Page.first(1));
+        List<CompletableFuture<?>> flood = Stream.<CompletableFuture<?>>generate(
+                        () -> shard.replica().handle(new Query<>("flood", read)))
+                .limit(500)
+                .toList();
+
+        long answeredFirst = shard.await(shard.replica()
+                .handle(new Query<>("other", read))
+                .thenApply(_ -> flood.stream().filter(CompletableFuture::isDone).count()));
+        assertThat(answeredFirst).isLessThan(10);
     }
 
     @Test

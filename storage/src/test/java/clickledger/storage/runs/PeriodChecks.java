@@ -40,6 +40,7 @@ final class PeriodChecks {
     private final LedgerModel model;
     private final Map<Long, BigInteger> billedMicros = new HashMap<>();
     private final Map<Long, BigInteger> askedCents = new HashMap<>();
+    private final Map<Long, List<Invoice>> newestFirst = new HashMap<>();
     private long nextNumber = 1;
 
     PeriodChecks(TestShard shard, LedgerModel model) {
@@ -136,6 +137,8 @@ final class PeriodChecks {
                         Lines::lines,
                         Lines::nextCursor))
                 .isEqualTo(allLines);
+        listsOfAdvertisers(period, invoices);
+
         List<LedgerEntry> recounts = billed(period, entry -> entry.reason() == Reason.RECOUNT);
         assertThat(closed)
                 .isEqualTo(new Sealing.ClosedPeriod(
@@ -147,6 +150,29 @@ final class PeriodChecks {
                         total(billed(period, entry -> servicePeriod(entry) < period)),
                         total(recounts),
                         invoices.size()));
+    }
+
+    private void listsOfAdvertisers(int period, List<Invoice> invoices) {
+        for (int place = 1; place <= invoices.size(); place++) {
+            Invoice one = invoices.get(place - 1);
+            newestFirst
+                    .computeIfAbsent(one.advertiserId(), _ -> new ArrayList<>())
+                    .addFirst(new Invoice(
+                            place,
+                            one.advertiserId(),
+                            period,
+                            one.total(),
+                            one.amountDue(),
+                            one.roundingMicros(),
+                            one.priorMicros()));
+        }
+        for (long advertiserId : RandomSource.ADVERTISERS) {
+            assertThat(shard.call(new InvoiceReads.ListInvoicesOf(advertiserId, period, 3))
+                            .invoices())
+                    .isEqualTo(newestFirst.getOrDefault(advertiserId, List.of()).stream()
+                            .limit(3)
+                            .toList());
+        }
     }
 
     private void priorChanges(int period, long advertiserId) {

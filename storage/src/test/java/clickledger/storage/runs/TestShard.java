@@ -8,6 +8,7 @@ import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.ledger.store.RunStore;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One ledger replica that leads alone, with a log and a checkpoint that outlive its crashes. */
 final class TestShard extends LoneContext<FileStore> implements Shards {
@@ -33,6 +35,9 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
     private final LedgerLimits limits;
     private Replica replica;
     Checkpoint checkpoint;
+
+    /** It takes effect at the next {@link #restart}. */
+    Function<FileStore, RunStore> stores = PackedRunStore::new;
 
     TestShard(ClusterSpec spec, LedgerLimits limits) {
         this(spec, limits, new MemoryFileStore());
@@ -53,7 +58,7 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
     /** Drops all unfinished work, and starts again from the checkpoint and the log. */
     void restart() {
         loop = new ManualLoop();
-        replica = LedgerReplica.factory(PackedRunStore::new, limits).open(this, checkpoint);
+        replica = LedgerReplica.factory(stores, limits).open(this, checkpoint);
         for (int index = checkpoint == null ? 1 : (int) checkpoint.index() + 1; index <= log.size(); index++) {
             replica.apply(index, log.get(index - 1));
         }

@@ -12,6 +12,7 @@ import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,7 +38,7 @@ class WideRankingTest {
     private static final int FIRST_MINUTE = (int) (START_MS / 60_000) - MINUTES;
     private static final int PUBLISHES = 4;
 
-    private final TestShard shard = new TestShard(TestShard.spec("UTC", START_MS, 1, true), LedgerLimits.DEFAULT);
+    private TestShard shard = new TestShard(TestShard.spec("UTC", START_MS, 1, true), LedgerLimits.DEFAULT);
     private final List<List<Delta>> published = new ArrayList<>();
 
     @BeforeEach
@@ -91,17 +93,58 @@ class WideRankingTest {
     }
 
     @Test
-    void aFloodOfRangesIsRefusedForItsOwnAdvertiserOnly() {
-        shard.loop().holdQueries(true);
+    void aFloodOfRangesIsRefusedAndDelaysNoOtherToken() {
         List<CompletableFuture<?>> flood = askForRanges(MINUTES / 2, MINUTES);
-        CompletableFuture<?> other = shard.replica().handle(new ReadTopAds(18, TimeRange.ALL, null, Page.first(1)));
-        shard.loop().run(0);
-        assertThat(Refusal.of(flood.getLast().exceptionNow()).code()).isEqualTo(Refusal.Code.OVERLOADED);
+        CompletableFuture<Long> floodAnsweredFirst = shard.replica()
+                .handle(new Query<>("other", new ReadTopAds(17, TimeRange.ALL, null, Page.first(1))))
+                .thenApply(_ -> flood.stream()
+                        .filter(answer -> answer.state() == Future.State.SUCCESS)
+                        .count());
 
-        shard.loop().holdQueries(false);
-        assertThat(((TopAds) shard.await(other)).ads()).isEmpty();
-        assertThat(flood).allMatch(CompletableFuture::isDone);
+        assertThat(shard.await(floodAnsweredFirst))
+                .isLessThan(flood.stream()
+                        .filter(answer -> answer.state() == Future.State.SUCCESS)
+                        .count());
+        assertThat(flood)
+                .allMatch(CompletableFuture::isDone)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .isNotEmpty()
+                .allMatch(answer -> Refusal.of(answer.exceptionNow()).code() == Refusal.Code.OVERLOADED);
         check(MINUTES - 1, MINUTES, PUBLISHES);
+    }
+
+    @Test
+    void aSlowRankingGoesOnOnlyWhileSomeoneAsks() {
+        ReadTopAds read = new ReadTopAds(17, TimeRange.ALL, null, Page.first(1));
+        long wholeBytes = bytesAllocatedUntilTheFirstAnswer(1);
+        shard.restart();
+        shard.loop().run(0);
+        CompletableFuture<?> asked = shard.replica().handle(read);
+        shard.loop().execute(() -> shard.loop().holdQueries(true));
+        TopAds unfinished = (TopAds) shard.await(asked);
+        assertThat(unfinished.isUnfinished()).isTrue();
+
+        shard.loop().run(10_000);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        shard.loop().holdQueries(false);
+        shard.loop().run(0);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(wholeBytes / 10);
+        assertThat(shard.call(new ReadTopAds(17, TimeRange.ALL, null, new Page(1, unfinished.nextCursor())))
+                        .ads())
+                .isEqualTo(shard.call(read).ads())
+                .hasSize(1);
+    }
+
+    @Test
+    void adsThatAreTooManyToHoldAreRankedAlike() {
+        TestShard small = new TestShard(shard.spec(), LedgerLimits.forHeap(64 << 20));
+        shard.log.forEach(small::append);
+        small.loop().run(0);
+        shard = small;
+
+        check(0, MINUTES, PUBLISHES);
+        check(67, MINUTES - 13, PUBLISHES - 1);
     }
 
     private long bytesAllocatedUntilTheFirstAnswer(int ranges) {

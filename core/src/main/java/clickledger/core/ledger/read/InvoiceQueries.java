@@ -1,5 +1,6 @@
 package clickledger.core.ledger.read;
 
+import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.InvoiceReads.Invoice;
 import clickledger.core.ledger.InvoiceReads.InvoiceWithLines;
 import clickledger.core.ledger.InvoiceReads.Invoices;
@@ -20,6 +21,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads invoices from a period's statement.
@@ -33,9 +35,8 @@ public record InvoiceQueries(Statement statement, int currencyDigits) {
 
     public InvoiceWithLines invoice(ReadInvoice request) {
         long advertiserId = request.advertiserId();
-        Iterator<Account> accounts = statement.accounts(advertiserId);
-        Account account = accounts.hasNext() ? accounts.next() : null;
-        if (account == null || account.advertiserId() != advertiserId || account.invoice() == 0) {
+        Account account = accountOf(advertiserId);
+        if (account == null || account.invoice() == 0) {
             throw new Refusal(
                     Refusal.Code.NOT_FOUND,
                     "advertiser " + advertiserId + " has no invoice for " + BillingCalendar.name(request.period()));
@@ -79,6 +80,24 @@ public record InvoiceQueries(Statement statement, int currencyDigits) {
         return tree.root();
     }
 
+    /** {@code newestFirst} are the statements of the newest period that is asked for, and of all before it */
+    public static Invoices ofAdvertiser(
+            List<Statement> newestFirst, int currencyDigits, InvoiceReads.ListInvoicesOf request) {
+        List<Invoice> invoices = new ArrayList<>();
+        for (int age = 0; age < newestFirst.size() && invoices.size() < request.limit(); age++) {
+            InvoiceQueries period = new InvoiceQueries(newestFirst.get(age), currencyDigits);
+            Account account = period.accountOf(request.advertiserId());
+            if (account == null) {
+                // Accounts are carried forward for ever, so no earlier statement has one.
+                break;
+            }
+            if (account.invoice() != 0) {
+                invoices.add(period.invoiceOf(account, request.newestPeriod() - age, 1));
+            }
+        }
+        return new Invoices(invoices, null);
+    }
+
     public Lines allLines(Page page) {
         return lines(0, Long.MAX_VALUE, page);
     }
@@ -101,6 +120,12 @@ public record InvoiceQueries(Statement statement, int currencyDigits) {
             lines.add(line);
         }
         return new Lines(lines, null);
+    }
+
+    private @Nullable Account accountOf(long advertiserId) {
+        Iterator<Account> accounts = statement.accounts(advertiserId);
+        Account account = accounts.hasNext() ? accounts.next() : null;
+        return account != null && account.advertiserId() == advertiserId ? account : null;
     }
 
     /** Earlier invoices asked for exactly the rounded prior total, so rounding never piles up. */

@@ -14,8 +14,15 @@ final class LedgerCursors {
 
     private final String list;
     private final int fields;
+    private final int unsignedFields;
 
     LedgerCursors(String list, int fields) {
+        this(list, fields, fields);
+    }
+
+    /** Only the first {@code unsignedFields} can't be negative. */
+    LedgerCursors(String list, int fields, int unsignedFields) {
+        this.unsignedFields = unsignedFields;
         this.list = list;
         this.fields = fields;
     }
@@ -48,7 +55,7 @@ final class LedgerCursors {
             throw invalid();
         }
         if (values.length != fields
-                || Arrays.stream(values).anyMatch(value -> value < 0)
+                || Arrays.stream(values, 0, unsignedFields).anyMatch(value -> value < 0)
                 || !encode(values).equals(cursor)) {
             throw invalid();
         }

@@ -104,8 +104,7 @@ public final class PeriodSums {
     /** The windows behind an invoice line, without those that bill nothing. */
     public static InvoiceReads.LineWindows ofLine(
             View view, BillingCalendar calendar, InvoiceReads.ReadLineWindows line) {
-        TimeRange day =
-                new TimeRange(calendar.startMs(line.servicePeriod()), calendar.startMs(line.servicePeriod() + 1));
+        TimeRange day = TimeRange.ofPeriod(calendar, line.servicePeriod());
         Selection selection = Selection.of(line.advertiserId(), line.adId(), day, view.lastPublish());
         SequencedMap<WindowKey, Sum> sums = new LinkedHashMap<>();
         for (RowCursor entries = view.entries(run -> run.mayBill(line.period()) && selection.mayBeIn(run));

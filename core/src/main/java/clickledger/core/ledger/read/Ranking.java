@@ -1,75 +1,37 @@
 package clickledger.core.ledger.read;
 
 import clickledger.core.ledger.CountReads.AdTotal;
+import clickledger.core.ledger.CountReads.TopAds;
 import clickledger.core.ledger.store.AdTotals;
 import clickledger.core.ledger.store.Selection;
-import clickledger.core.replica.Loop;
+import clickledger.core.ledger.store.Sum;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The selected ads of one advertiser, by cost and then by id. It is immutable. */
+/** The selected ads of one advertiser in order of {@link Rank}: all of them, or a part if they are too many. It is immutable. */
 public final class Ranking {
     /** So many places are put in order at once; the first page past them orders all. */
     private static final int ORDERED_ADS = 1000;
-    /** Summing more rows than this is shared among threads. */
-    private static final long SHARED_ROWS = 400_000;
-
-    private static final int THREADS = 4;
 
     private final Selection selection;
     private final AdTotals totals;
+    private final Rank after;
+    private final boolean reachesEnd;
     private final int[] top;
     private int @Nullable [] all;
 
-    private Ranking(Selection selection, AdTotals totals) {
+    /** {@code totals} are the ads that come next after a rank. */
+    Ranking(Selection selection, AdTotals totals, Rank after, boolean reachesEnd) {
         this.selection = selection;
         this.totals = totals;
-        top = highest(ORDERED_ADS);
-    }
-
-    /** Ranks on the loop's query threads. It starts from one of the same advertiser's rankings if that reads less. */
-    public static CompletableFuture<Ranking> of(View view, Selection selection, List<Ranking> relatives, Loop loop) {
-        return loop.query(() -> sum(RankingPlan.cheapest(view, selection, relatives), loop)
-                        .thenApply(totals -> new Ranking(selection, totals)))
-                .thenCompose(ranking -> ranking);
-    }
-
-    private static CompletableFuture<AdTotals> sum(RankingPlan plan, Loop loop) {
-        Ranking base = plan.base();
-        AdTotals start = base == null ? new AdTotals() : new AdTotals(base.totals);
-        if (plan.rows() <= SHARED_ROWS) {
-            plan.pieces().forEach(piece -> piece.addTo(start));
-            start.settle();
-            return CompletableFuture.completedFuture(start.withoutEmptyAds());
-        }
-        Queue<RankingPlan.Piece> pieces = new ConcurrentLinkedQueue<>(plan.pieces());
-        CompletableFuture<AdTotals> sum = takeTurns(pieces, start, loop);
-        for (int thread = 1; thread < THREADS; thread++) {
-            sum = sum.thenCombine(takeTurns(pieces, new AdTotals(), loop), AdTotals::addAll);
-        }
-        return sum.thenApply(AdTotals::withoutEmptyAds);
-    }
-
-    /** Queues again after each piece, so that other reads get their turn however few threads there are. */
-    private static CompletableFuture<AdTotals> takeTurns(Queue<RankingPlan.Piece> pieces, AdTotals totals, Loop loop) {
-        RankingPlan.Piece piece = pieces.poll();
-        if (piece == null) {
-            totals.settle();
-            return CompletableFuture.completedFuture(totals);
-        }
-        return loop.query(() -> {
-                    piece.addTo(totals);
-                    return takeTurns(pieces, totals, loop);
-                })
-                .thenCompose(rest -> rest);
+        this.after = after;
+        this.reachesEnd = reachesEnd;
+        top = isWhole() ? highest(ORDERED_ADS) : inOrder(totals);
     }
 
     public Selection selection() {
@@ -80,29 +42,76 @@ public final class Ranking {
         return totals.size();
     }
 
-    /** The ads from one place to before another. */
-    List<AdTotal> ads(int from, int end) {
-        return Arrays.stream(end <= top.length ? top : all(), from, end)
+    public boolean isWhole() {
+        return reachesEnd && after.equals(Rank.TOP);
+    }
+
+    /** Whether it has the whole page. This is quick. */
+    public boolean answers(TopAdsQuery query) {
+        return selection.equals(query.selection())
+                && !query.after().isAheadOf(after)
+                && (reachesEnd || size() - placeAfter(top, query.after()) >= query.limit());
+    }
+
+    AdTotals totals() {
+        return totals;
+    }
+
+    /** The page of a query that it {@link #answers}. */
+    public TopAds page(TopAdsQuery query) {
+        boolean inTop = top.length == size() || placeAfter(top, query.after()) + query.limit() <= top.length;
+        int[] order = inTop ? top : all();
+        int from = placeAfter(order, query.after());
+        int end = Math.min(from + query.limit(), size());
+        List<AdTotal> ads = Arrays.stream(order, from, end)
                 .mapToObj(ad -> new AdTotal(totals.adId(ad), totals.sum(ad).amounts()))
                 .toList();
+        return new TopAds(
+                query.watermarkMs(),
+                ads,
+                end == size() && reachesEnd ? null : query.cursorAfter(Rank.of(ads.getLast())));
+    }
+
+    /** The places of settled totals, in order of rank. */
+    static int[] inOrder(AdTotals totals) {
+        int[] places = IntStream.range(0, totals.size()).toArray();
+        IntArrays.unstableSort(places, (ad, other) -> compareLowestFirst(totals, other, ad));
+        return places;
+    }
+
+    static Rank rankOf(AdTotals totals, int ad) {
+        Sum sum = totals.sum(ad);
+        return new Rank(sum.costHigh, sum.costLow, totals.adId(ad));
+    }
+
+    private int placeAfter(int[] order, Rank rank) {
+        int low = 0;
+        int high = order.length;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (rank.isAheadOf(rankOf(totals, order[middle]))) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
     }
 
     private synchronized int[] all() {
         if (all == null) {
-            int[] places = IntStream.range(0, size()).toArray();
-            IntArrays.unstableSort(places, (ad, other) -> compareLowestFirst(other, ad));
-            all = places;
+            all = inOrder(totals);
         }
         return all;
     }
 
-    private int compareLowestFirst(int ad, int other) {
+    private static int compareLowestFirst(AdTotals totals, int ad, int other) {
         int byCost = totals.compareCost(ad, other);
         return byCost != 0 ? byCost : Integer.compare(other, ad);
     }
 
     private int[] highest(int count) {
-        IntComparator lowestFirst = this::compareLowestFirst;
+        IntComparator lowestFirst = (ad, other) -> compareLowestFirst(totals, ad, other);
         int[] places = new int[Math.min(count, size())];
         IntHeapPriorityQueue best = new IntHeapPriorityQueue(places.length + 1, lowestFirst);
         for (int ad = 0; ad < size(); ad++) {

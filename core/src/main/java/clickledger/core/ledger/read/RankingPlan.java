@@ -19,9 +19,27 @@ record RankingPlan(@Nullable Ranking base, List<Piece> pieces, long rows) {
     private static final long PIECE_ROWS = 100_000;
 
     /** Some entries of one run, to be added (1) or taken away (-1). */
-    record Piece(Run run, Selection selection, int sign) {
-        void addTo(AdTotals totals) {
-            run.sum(selection, Run.Grouping.BY_AD, row -> totals.add(row, sign));
+    record Piece(Run run, Selection selection, int sign, long rows) {
+        /** False if the totals came to hold more than so many ads, and are of no use. */
+        boolean addTo(AdTotals totals, int maxAds) {
+            try {
+                run.sum(selection, Run.Grouping.BY_AD, row -> {
+                    totals.add(row, sign);
+                    if (totals.held() > maxAds) {
+                        throw new TooManyAds();
+                    }
+                });
+                return true;
+            } catch (TooManyAds _) {
+                return false;
+            }
+        }
+    }
+
+    /** Ends a scan that may have millions of rows left. */
+    private static final class TooManyAds extends RuntimeException {
+        TooManyAds() {
+            super(null, null, false, false);
         }
     }
 
@@ -85,7 +103,7 @@ record RankingPlan(@Nullable Ranking base, List<Piece> pieces, long rows) {
                 add(run, selection.between(selection.fromMinute(), middle), sign);
                 add(run, selection.from(middle), sign);
             } else {
-                pieces.add(new Piece(run, selection, sign));
+                pieces.add(new Piece(run, selection, sign, size));
                 rows += size;
             }
         }

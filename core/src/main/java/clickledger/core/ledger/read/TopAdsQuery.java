@@ -3,14 +3,15 @@ package clickledger.core.ledger.read;
 import clickledger.core.ledger.CountReads.ReadTopAds;
 import clickledger.core.ledger.CountReads.TopAds;
 import clickledger.core.ledger.store.Selection;
+import java.util.List;
 
 /**
  * One page of an advertiser's ads by cost. The cursor fixes the publish, so that no ad moves between pages.
  *
  * @param selection what the {@link Ranking} must be made of
  */
-public record TopAdsQuery(Selection selection, long watermarkMs, long skip, int limit) {
-    private static final LedgerCursors CURSORS = new LedgerCursors("ads", 3);
+public record TopAdsQuery(Selection selection, long watermarkMs, Rank after, int limit) {
+    private static final LedgerCursors CURSORS = new LedgerCursors("ads", 5, 3);
 
     /** Whether {@link #of} must search the publishes for an earlier watermark. */
     public static boolean readsFiles(View view, ReadTopAds request) {
@@ -25,14 +26,17 @@ public record TopAdsQuery(Selection selection, long watermarkMs, long skip, int 
             throw CURSORS.invalid();
         }
         Selection selection = Selection.of(request.advertiserId(), null, request.range(), moment.publish());
+        Rank after = request.page().cursor() == null ? Rank.TOP : new Rank(cursor[3], cursor[4], cursor[2]);
         return new TopAdsQuery(
-                selection, moment.watermarkMs(), cursor[2], request.page().limit());
+                selection, moment.watermarkMs(), after, request.page().limit());
     }
 
-    public TopAds page(Ranking ranking) {
-        int from = (int) Math.min(skip, ranking.size());
-        int end = Math.min(from + limit, ranking.size());
-        String next = end < ranking.size() ? CURSORS.encode(selection.throughPublish(), watermarkMs, end) : null;
-        return new TopAds(watermarkMs, ranking.ads(from, end), next);
+    /** The answer while the ranking is still being made. */
+    public TopAds unfinished() {
+        return new TopAds(watermarkMs, List.of(), cursorAfter(after));
+    }
+
+    String cursorAfter(Rank rank) {
+        return CURSORS.encode(selection.throughPublish(), watermarkMs, rank.adId(), rank.costHigh(), rank.costLow());
     }
 }

@@ -4,10 +4,15 @@ import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
+import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.publish.Chain;
+import clickledger.core.ledger.store.AdCursor;
 import clickledger.core.ledger.store.AdTotals;
+import clickledger.core.ledger.store.MergedCursor;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
+import clickledger.core.ledger.store.Run;
+import clickledger.core.ledger.store.Selection;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.ledger.store.Statement.Account;
 import clickledger.core.ledger.store.Sum;
@@ -16,40 +21,61 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a closed period's statement in one pass over its entries, holding one advertiser's lines at a time. */
+/**
+ * Writes a closed period's statement in one pass over its entries. It sums one advertiser's lines at a time in memory,
+ * unless they are too many: then it reads that advertiser's entries again, in order of ad.
+ */
 final class Invoicer {
     private final BillingCalendar calendar;
     private final Chain chain;
+    private final List<Run> runs;
+    private final int maxHeldLines;
     private final Statement.Writer writer;
     private final Iterator<Account> earlierAccounts;
     private @Nullable Account earlier;
 
     private final Int2ObjectSortedMap<AdTotals> adsByServicePeriod = new Int2ObjectAVLTreeMap<>();
     private AdTotals ads = new AdTotals();
+    private int heldLines;
+
     /** The service period that {@link #ads} is for runs from here to before {@link #adsEndMs}. */
     private long adsFromMs;
 
     private long adsEndMs;
+
+    /** The present advertiser's lines so far, if it has any. */
+    private @Nullable Amounts billed;
 
     private final Sum total = new Sum();
     private final Sum adjusted = new Sum();
     private Amounts priorPeriod = Amounts.ZERO;
     private long invoices;
 
-    Invoicer(BillingCalendar calendar, Chain chain, Iterator<Account> earlierAccounts, Statement.Writer writer) {
+    /** {@code runs} are those that may bill the period */
+    Invoicer(
+            BillingCalendar calendar,
+            Chain chain,
+            List<Run> runs,
+            int maxHeldLines,
+            Iterator<Account> earlierAccounts,
+            Statement.Writer writer) {
         this.calendar = calendar;
         this.chain = chain;
+        this.runs = runs;
+        this.maxHeldLines = maxHeldLines;
         this.writer = writer;
         this.earlierAccounts = earlierAccounts;
         nextEarlier();
     }
 
-    ClosedPeriod write(RowCursor entries) {
+    ClosedPeriod write() {
+        RowCursor entries = MergedCursor.over(runs);
         boolean more = entries.next();
         while (more) {
             long advertiserId = entries.row().advertiserId;
@@ -84,7 +110,11 @@ final class Invoicer {
             adsEndMs = calendar.startMs(servicePeriod + 1);
             ads = adsByServicePeriod.computeIfAbsent(servicePeriod, _ -> new AdTotals());
         }
-        ads.add(entry);
+        if (heldLines <= maxHeldLines) {
+            heldLines -= ads.held();
+            ads.add(entry);
+            heldLines += ads.held();
+        }
         total.add(entry);
         if (entry.reason == Reason.RECOUNT.code()) {
             adjusted.add(entry);
@@ -92,56 +122,79 @@ final class Invoicer {
     }
 
     private void writeAdvertiser(long advertiserId) {
-        List<Line> lines = takeLines(advertiserId);
-        if (lines.isEmpty()) {
-            return;
+        if (heldLines <= maxHeldLines) {
+            writeHeldLines(advertiserId);
+        } else {
+            streamLines(advertiserId);
         }
-        Amounts billed = Amounts.ZERO;
-        for (Line line : lines) {
-            writer.add(line);
-            billed = billed.plus(line.total());
-            if (line.servicePeriod() < chain.period()) {
-                priorPeriod = priorPeriod.plus(line.total());
-            }
+        adsByServicePeriod.clear();
+        adsEndMs = adsFromMs;
+        heldLines = 0;
+        if (billed != null) {
+            writeAccount(advertiserId, billed);
+            billed = null;
         }
-        carryThrough(advertiserId - 1);
-        BigInteger priorMicros = BigInteger.ZERO;
-        if (earlier != null && earlier.advertiserId() == advertiserId) {
-            priorMicros = balance(earlier);
-            nextEarlier();
-        }
-        writer.add(new Account(advertiserId, ++invoices, billed, priorMicros));
     }
 
-    private List<Line> takeLines(long advertiserId) {
+    private void writeHeldLines(long advertiserId) {
         List<Line> lines = new ArrayList<>();
         adsByServicePeriod.forEach((servicePeriod, totals) -> {
             totals.settle();
             for (int ad = 0; ad < totals.size(); ad++) {
-                Sum sum = totals.sum(ad);
-                if (!sum.hasNoAmounts()) {
-                    lines.add(new Line(advertiserId, totals.adId(ad), servicePeriod, sum.amounts()));
-                }
+                lines.add(new Line(
+                        advertiserId,
+                        totals.adId(ad),
+                        servicePeriod,
+                        totals.sum(ad).amounts()));
             }
         });
-        adsByServicePeriod.clear();
-        adsEndMs = adsFromMs;
         lines.sort(Comparator.comparingLong(Line::adId).thenComparingInt(Line::servicePeriod));
-        return lines;
+        lines.forEach(this::writeLine);
+    }
+
+    private void streamLines(long advertiserId) {
+        int[] servicePeriods = adsByServicePeriod.keySet().toIntArray();
+        List<Selection> days = Arrays.stream(servicePeriods)
+                .mapToObj(day -> Selection.of(advertiserId, null, TimeRange.ofPeriod(calendar, day), Long.MAX_VALUE))
+                .toList();
+        for (AdCursor lines = AdCursor.billedTo(chain.period(), runs, days); lines.next(); ) {
+            writeLine(new Line(
+                    advertiserId,
+                    lines.sum().adId,
+                    servicePeriods[lines.part()],
+                    lines.sum().amounts()));
+        }
+    }
+
+    private void writeLine(Line line) {
+        if (line.total().equals(Amounts.ZERO)) {
+            return;
+        }
+        writer.add(line);
+        billed = billed == null ? line.total() : billed.plus(line.total());
+        if (line.servicePeriod() < chain.period()) {
+            priorPeriod = priorPeriod.plus(line.total());
+        }
+    }
+
+    private void writeAccount(long advertiserId, Amounts invoiced) {
+        carryThrough(advertiserId - 1);
+        BigInteger priorMicros = BigInteger.ZERO;
+        if (earlier != null && earlier.advertiserId() == advertiserId) {
+            priorMicros = earlier.balanceMicros();
+            nextEarlier();
+        }
+        writer.add(new Account(advertiserId, ++invoices, invoiced, priorMicros));
     }
 
     private void carryThrough(long advertiserId) {
         while (earlier != null && earlier.advertiserId() <= advertiserId) {
-            writer.add(new Account(earlier.advertiserId(), 0, Amounts.ZERO, balance(earlier)));
+            writer.add(new Account(earlier.advertiserId(), 0, Amounts.ZERO, earlier.balanceMicros()));
             nextEarlier();
         }
     }
 
     private void nextEarlier() {
         earlier = earlierAccounts.hasNext() ? earlierAccounts.next() : null;
-    }
-
-    private static BigInteger balance(Account account) {
-        return account.priorMicros().add(account.total().costMicros());
     }
 }

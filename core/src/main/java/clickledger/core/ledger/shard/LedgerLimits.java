@@ -36,6 +36,6 @@ public record LedgerLimits(
         double share = Math.min(1, (double) heapBytes / AMPLE_HEAP_BYTES);
         return new LedgerLimits(
                 64 << 20, (int) (900_000 * share), 512 << 10, 12 << 20, 16, 1000, 100_000_000, 100_000, (int)
-                        (400_000 * share));
+                        (300_000 * share));
     }
 }

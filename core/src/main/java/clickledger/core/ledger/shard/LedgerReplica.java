@@ -13,6 +13,7 @@ import clickledger.core.ledger.store.RunStore;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -47,7 +48,7 @@ public final class LedgerReplica implements Replica {
         positions = new Positions(context.spec(), checkpointed);
         pace = new PublishPace(context.spec(), limits, context.loop().elapsedMs());
         writer = new LedgerWriter(context, store, limits, state);
-        reads = new ReadHandler(context, positions, writer);
+        reads = new ReadHandler(context, positions, writer, limits);
         sealing = new SealHandler(context, positions, writer);
     }
 
@@ -145,8 +146,6 @@ public final class LedgerReplica implements Replica {
                 case Sealing.SumBuckets sum -> sealing.sumBuckets(sum);
                 case Sealing.SumWindows sum -> sealing.sumWindows(sum);
                 case Sealing.HashPeriod hash -> sealing.hash(hash);
-                case Sealing.ExportEntries export -> sealing.exportEntries(export);
-                case Sealing.ExportChain export -> sealing.exportChain(export);
                 case Sealing.Adjust adjust -> {
                     leadersIntake();
                     yield sealing.adjust(adjust);
@@ -158,7 +157,8 @@ public final class LedgerReplica implements Replica {
                 case SaveCheckpoint _ -> context.propose(Wire.encode(new LedgerCommand.Save()));
                 case ListSealedFiles(int period) ->
                     CompletableFuture.completedFuture(new ListSealedFiles.Found(writer.filesThrough(period)));
-                default -> reads.handle(request);
+                case Query<?> query -> reads.handle(query.caller(), query.request());
+                default -> reads.handle(Query.CLUSTER, request);
             };
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);

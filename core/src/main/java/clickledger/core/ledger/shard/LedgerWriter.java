@@ -52,7 +52,7 @@ final class LedgerWriter {
                 limits,
                 state.runs(),
                 Positions.lowestThroughMs(state.positions().sources()));
-        statements = new Statements(context, store, runSet);
+        statements = new Statements(context, store, runSet, limits);
         state.chains().forEach(chain -> chains.put(chain.period(), chain));
         state.statements().forEach(statements::restore);
         runSet.startMerges();

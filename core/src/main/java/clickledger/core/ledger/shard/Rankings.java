@@ -2,106 +2,142 @@ package clickledger.core.ledger.shard;
 
 import clickledger.core.ledger.CountReads.ReadTopAds;
 import clickledger.core.ledger.CountReads.TopAds;
+import clickledger.core.ledger.read.Ranker;
 import clickledger.core.ledger.read.Ranking;
 import clickledger.core.ledger.read.TopAdsQuery;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Loop;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 /**
  * Answers top ads. Ranking 250,000 ads over a day reads millions of rows, so a large ranking is kept and shared by all
- * who ask for it, and one for another publish or a shifted range starts from the nearest that is kept.
+ * who ask for it, and one for another publish or a shifted range starts from the nearest that is kept. Used on the loop.
  */
 final class Rankings {
-    private static final int MIN_KEPT_ADS = 1000;
-
-    /** About 60 MB. */
-    private static final int MAX_TOTAL_ADS = 1_100_000;
-
     private static final int MAX_KEPT = 64;
+
+    /** What is kept, in rankings of the largest size. */
+    private static final int KEPT_SIZES = 3;
+
+    /** A large ranking holds sums of many ads while it is made. Two a caller, so that a quick one can pass a slow one. */
+    private static final FairQueue.Limits LARGE = new FairQueue.Limits(3, 2, 32, Long.MAX_VALUE);
+
+    private static final long ANSWER_WITHIN_MS = 2000;
+    private static final long UNWANTED_AFTER_MS = 2 * ANSWER_WITHIN_MS;
 
     private final Loop loop;
     private final RunSet runSet;
-    private final RankingTurns turns;
+    private final FairQueue queries;
+    private final FairQueue large;
+    private final int maxAds;
 
-    /** Least recently used first. The rankings complete on query threads. */
-    private final SequencedMap<Selection, CompletableFuture<Ranking>> kept = new LinkedHashMap<>();
+    /** Most recently used first. */
+    private final List<Ranking> kept = new ArrayList<>();
 
-    Rankings(Loop loop, RunSet runSet) {
+    private final Map<TopAdsQuery, Job> jobs = new HashMap<>();
+
+    private static final class Job {
+        final CompletableFuture<Ranking> ranking = new CompletableFuture<>();
+        volatile long askedMs;
+    }
+
+    Rankings(Loop loop, RunSet runSet, FairQueue queries, LedgerLimits limits) {
         this.loop = loop;
         this.runSet = runSet;
-        turns = new RankingTurns(loop);
+        this.queries = queries;
+        maxAds = limits.heldAds();
+        large = new FairQueue(loop, LARGE);
     }
 
-    CompletableFuture<TopAds> read(ReadTopAds request) {
+    CompletableFuture<TopAds> read(String caller, ReadTopAds request) {
         if (TopAdsQuery.readsFiles(runSet.view(), request)) {
-            return runSet.read(loop::query, view -> TopAdsQuery.of(view, request))
-                    .thenComposeAsync(this::page, loop);
+            return runSet.<TopAdsQuery>read(work -> queries.query(caller, work), view -> TopAdsQuery.of(view, request))
+                    .thenComposeAsync(query -> page(caller, query), loop);
         }
-        return page(TopAdsQuery.of(runSet.view(), request));
+        return page(caller, TopAdsQuery.of(runSet.view(), request));
     }
 
-    private CompletableFuture<TopAds> page(TopAdsQuery query) {
-        // A page of a finished ranking may still take milliseconds, which the loop must not spend.
-        return ranking(query.selection())
-                .thenCompose(ranked -> ranked.size() < MIN_KEPT_ADS
-                        ? CompletableFuture.completedFuture(query.page(ranked))
-                        : loop.query(() -> query.page(ranked)));
-    }
-
-    private CompletableFuture<Ranking> ranking(Selection selection) {
-        CompletableFuture<Ranking> found = kept.get(selection);
-        if (found == null || found.isCompletedExceptionally()) {
-            evict();
-            found = turns.take(selection.advertiserId(), () -> make(selection));
+    private CompletableFuture<TopAds> page(String caller, TopAdsQuery query) {
+        if (jobs.containsKey(query) || keptFor(query).isPresent()) {
+            return largePage(caller, query);
         }
-        kept.putLast(selection, found);
-        return found;
+        return runSet.<Optional<TopAds>>read(
+                        work -> queries.query(caller, work),
+                        view -> Ranker.quickly(view, query.selection(), maxAds).map(ranking -> ranking.page(query)))
+                .thenCompose(page -> page.isPresent()
+                        ? CompletableFuture.completedFuture(page.get())
+                        : CompletableFuture.completedFuture(query)
+                                .thenComposeAsync(_ -> largePage(caller, query), loop));
     }
 
-    private CompletableFuture<Ranking> make(Selection selection) {
-        // Those that waited for their turn would otherwise all be kept.
-        evict();
-        List<Ranking> relatives = kept.values().stream()
-                .map(Rankings::finished)
-                .filter(Objects::nonNull)
-                .filter(ranking -> ranking.selection().advertiserId() == selection.advertiserId())
+    private CompletableFuture<TopAds> largePage(String caller, TopAdsQuery query) {
+        Optional<Ranking> found = keptFor(query);
+        if (found.isPresent()) {
+            kept.remove(found.get());
+            kept.addFirst(found.get());
+            return queries.query(caller, () -> found.get().page(query));
+        }
+        Job running = jobs.get(query);
+        Job job = running == null ? start(caller, query) : running;
+        job.askedMs = loop.elapsedMs();
+        // The timer must not hold on to the ranking.
+        CompletableFuture<Done> waited = job.ranking.handle((_, _) -> Done.DONE);
+        loop.schedule(ANSWER_WITHIN_MS, () -> waited.complete(Done.DONE));
+        return waited.thenCompose(_ -> job.ranking.isDone()
+                ? job.ranking.thenCompose(ranking -> queries.query(caller, () -> ranking.page(query)))
+                : CompletableFuture.completedFuture(query.unfinished()));
+    }
+
+    private Job start(String caller, TopAdsQuery query) {
+        Job job = new Job();
+        job.askedMs = loop.elapsedMs();
+        jobs.put(query, job);
+        loop.orStop(large.run(caller, () -> make(query, job))
+                .handleAsync(
+                        (ranking, failure) -> {
+                            jobs.remove(query);
+                            if (failure != null) {
+                                return job.ranking.completeExceptionally(failure);
+                            }
+                            keep(ranking);
+                            return job.ranking.complete(ranking);
+                        },
+                        loop));
+        return job;
+    }
+
+    private CompletableFuture<Ranking> make(TopAdsQuery query, Job job) {
+        List<Ranking> relatives = kept.stream()
+                .filter(ranking -> ranking.isWhole()
+                        && ranking.selection().advertiserId()
+                                == query.selection().advertiserId())
                 .toList();
+        BooleanSupplier wanted = () -> loop.elapsedMs() - job.askedMs < UNWANTED_AFTER_MS;
+        return runSet.withView(view -> new Ranker(loop, view, query, maxAds, wanted).rank(relatives));
+    }
+
+    private Optional<Ranking> keptFor(TopAdsQuery query) {
+        return kept.stream().filter(ranking -> ranking.answers(query)).findFirst();
+    }
+
+    private void keep(Ranking ranking) {
+        Selection selection = ranking.selection();
         // What the new ranking follows on from is seldom wanted again, and must not displace other ranges.
-        relatives.stream()
-                .map(Ranking::selection)
-                .filter(other -> other.throughPublish() < selection.throughPublish())
-                .filter(other -> other.through(selection.throughPublish()).equals(selection))
-                .forEach(older -> kept.putFirst(older, kept.remove(older)));
-        return runSet.withView(view -> Ranking.of(view, selection, relatives, loop));
-    }
-
-    private void evict() {
-        long ads = 0;
-        int count = 0;
-        for (Iterator<CompletableFuture<Ranking>> newestFirst =
-                        kept.reversed().values().iterator();
-                newestFirst.hasNext(); ) {
-            CompletableFuture<Ranking> each = newestFirst.next();
-            boolean done = each.isDone();
-            Ranking ranking = finished(each);
-            int size = ranking == null ? 0 : ranking.size();
-            if ((done && size < MIN_KEPT_ADS) || count == MAX_KEPT || ads + size > MAX_TOTAL_ADS) {
-                newestFirst.remove();
-            } else {
-                ads += size;
-                count++;
-            }
+        kept.sort(Comparator.comparing(other -> other.selection().throughPublish() <= selection.throughPublish()
+                && other.selection().through(selection.throughPublish()).equals(selection)));
+        kept.addFirst(ranking);
+        while (kept.size() > MAX_KEPT
+                || (kept.size() > 1 && kept.stream().mapToLong(Ranking::size).sum() > (long) KEPT_SIZES * maxAds)) {
+            kept.removeLast();
         }
-    }
-
-    private static @Nullable Ranking finished(CompletableFuture<Ranking> ranking) {
-        return ranking.isDone() && !ranking.isCompletedExceptionally() ? ranking.resultNow() : null;
     }
 }

@@ -3,57 +3,76 @@ package clickledger.core.ledger.shard;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.read.CountsQuery;
 import clickledger.core.ledger.read.EntryQueries;
 import clickledger.core.ledger.read.InvoiceQueries;
+import clickledger.core.ledger.read.PeriodExport;
 import clickledger.core.ledger.read.PeriodSums;
 import clickledger.core.ledger.read.PriorChanges;
 import clickledger.core.ledger.read.View;
+import clickledger.core.ledger.store.Statement;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.FairQueue;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Answers users' reads: after a read barrier, from an immutable view, off the loop. */
+/** Answers users' reads: after a read barrier, from an immutable view, off the loop and in their caller's turn. */
 final class ReadHandler {
+    /** A read that has waited this long would reach its gateway too late. */
+    private static final FairQueue.Limits TURNS = new FairQueue.Limits(12, 4, 1024, 3500);
+
     private final ReplicaContext context;
     private final Positions positions;
     private final LedgerWriter writer;
+    private final FairQueue queries;
     private final Rankings rankings;
     private final RecentAnswers recent = new RecentAnswers();
     private CompletableFuture<?> inherited = CompletableFuture.completedFuture(null);
 
-    ReadHandler(ReplicaContext context, Positions positions, LedgerWriter writer) {
+    ReadHandler(ReplicaContext context, Positions positions, LedgerWriter writer, LedgerLimits limits) {
         this.context = context;
         this.positions = positions;
         this.writer = writer;
-        rankings = new Rankings(context.loop(), writer.runSet());
+        queries = new FairQueue(context.loop(), TURNS);
+        rankings = new Rankings(context.loop(), writer.runSet(), queries, limits);
     }
 
-    CompletableFuture<?> handle(Request<?> request) {
+    CompletableFuture<?> handle(String caller, Request<?> request) {
         return switch (request) {
-            case CountReads.ReadCounts read -> current().thenCompose(_ -> counts(read));
-            case CountReads.ReadTopAds read -> current().thenCompose(_ -> topAds(read));
+            case CountReads.ReadCounts read -> current().thenCompose(_ -> counts(caller, read));
+            case CountReads.ReadTopAds read -> current().thenCompose(_ -> topAds(caller, read));
             case CountReads.ReadStatus _ -> current().thenApply(_ -> status());
-            case EntryReads.ReadEntries read -> query(view -> EntryQueries.entries(view, read));
-            case EntryReads.ReadFeed read -> query(view -> EntryQueries.feed(view, read.page()));
-            case EntryReads.ReadPublish read -> query(view -> EntryQueries.publish(view, read.number()));
-            case EntryReads.ReadEntry read -> query(view -> EntryQueries.entry(view, read));
-            case EntryReads.ReadEntriesAt read -> query(view -> EntryQueries.entriesAt(view, read));
+            case EntryReads.ReadEntries read -> query(caller, view -> EntryQueries.entries(view, read));
+            case EntryReads.ReadFeed read -> query(caller, view -> EntryQueries.feed(view, read.page()));
+            case EntryReads.ReadPublish read -> query(caller, view -> EntryQueries.publish(view, read.number()));
+            case EntryReads.ReadEntry read -> query(caller, view -> EntryQueries.entry(view, read));
+            case EntryReads.ReadEntriesAt read -> query(caller, view -> EntryQueries.entriesAt(view, read));
             case InvoiceReads.ReadPriorChanges read ->
                 queryClosed(
+                        caller,
                         read.period(),
                         view -> PriorChanges.read(view, context.spec().calendar(), read));
             case InvoiceReads.ReadLineWindows read ->
                 queryClosed(
+                        caller,
                         read.period(),
                         view -> PeriodSums.ofLine(view, context.spec().calendar(), read));
-            case InvoiceReads.ReadInvoice read -> invoices(read.period(), invoices -> invoices.invoice(read));
-            case InvoiceReads.ListInvoices read -> invoices(read.period(), invoices -> invoices.invoices(read));
-            case InvoiceReads.ListLines read -> invoices(read.period(), invoices -> invoices.allLines(read.page()));
+            case InvoiceReads.ReadInvoice read -> invoices(caller, read.period(), invoices -> invoices.invoice(read));
+            case InvoiceReads.ListInvoices read -> invoices(caller, read.period(), invoices -> invoices.invoices(read));
+            case InvoiceReads.ListInvoicesOf read -> invoicesOf(caller, read);
+            case InvoiceReads.ListLines read ->
+                invoices(caller, read.period(), invoices -> invoices.allLines(read.page()));
+            case Sealing.ExportEntries read ->
+                export(caller, read.period(), view -> PeriodExport.entries(view, read.period(), read.page()));
+            case Sealing.ExportChain read ->
+                export(caller, read.period(), view -> PeriodExport.chain(view, read.period(), read.page()));
             default ->
                 throw new Refusal(
                         Refusal.Code.INVALID,
@@ -76,36 +95,57 @@ final class ReadHandler {
                         inherited.isDone() ? inherited.thenApply(_ -> passed) : inherited.thenCompose(_ -> current()));
     }
 
-    private CompletableFuture<CountReads.Counts> counts(CountReads.ReadCounts read) {
+    private CompletableFuture<CountReads.Counts> counts(String caller, CountReads.ReadCounts read) {
         BillingCalendar calendar = context.spec().calendar();
         return recent.of(
                 writer.runSet().view(),
-                read,
-                () -> writer.runSet().read(context.loop()::query, view -> CountsQuery.read(view, calendar, read)),
+                new Query<>(caller, read),
+                () -> inTurn(caller, view -> CountsQuery.read(view, calendar, read)),
                 counts -> counts.windows().size());
     }
 
-    private CompletableFuture<CountReads.TopAds> topAds(CountReads.ReadTopAds read) {
+    private CompletableFuture<CountReads.TopAds> topAds(String caller, CountReads.ReadTopAds read) {
         return recent.of(
                 writer.runSet().view(),
-                read,
-                () -> rankings.read(read),
-                top -> top.ads().size());
+                new Query<>(caller, read),
+                () -> rankings.read(caller, read),
+                top -> top.isUnfinished() ? Integer.MAX_VALUE : top.ads().size());
     }
 
-    private <T> CompletableFuture<T> query(Function<View, T> read) {
-        return current().thenCompose(_ -> writer.runSet().read(context.loop()::query, read));
+    private <T> CompletableFuture<T> query(String caller, Function<View, T> read) {
+        return current().thenCompose(_ -> inTurn(caller, read));
     }
 
-    private <T> CompletableFuture<T> queryClosed(int period, Function<View, T> read) {
-        return closed(period).thenCompose(_ -> writer.runSet().read(context.loop()::query, read));
+    private <T> CompletableFuture<T> inTurn(String caller, Function<View, T> read) {
+        return writer.runSet().read(work -> queries.query(caller, work), read);
     }
 
-    private <T> CompletableFuture<T> invoices(int period, Function<InvoiceQueries, T> read) {
+    private <T> CompletableFuture<T> queryClosed(String caller, int period, Function<View, T> read) {
+        return closed(period).thenCompose(_ -> inTurn(caller, read));
+    }
+
+    private <T> CompletableFuture<T> invoices(String caller, int period, Function<InvoiceQueries, T> read) {
         int digits = context.spec().currencyDigits();
         return closed(period)
                 .thenCompose(written ->
-                        context.loop().query(() -> read.apply(new InvoiceQueries(written.statement(), digits))));
+                        queries.query(caller, () -> read.apply(new InvoiceQueries(written.statement(), digits))));
+    }
+
+    private CompletableFuture<InvoiceReads.Invoices> invoicesOf(String caller, InvoiceReads.ListInvoicesOf read) {
+        return closed(read.newestPeriod()).thenCompose(_ -> {
+            List<Statement> newestFirst =
+                    writer.statements().through(read.newestPeriod()).reversed();
+            return queries.query(
+                    caller,
+                    () -> InvoiceQueries.ofAdvertiser(
+                            newestFirst, context.spec().currencyDigits(), read));
+        });
+    }
+
+    /** A closed period never changes, so any replica answers, with no barrier. */
+    private <T> CompletableFuture<T> export(String caller, int period, Function<View, T> read) {
+        requireClosed(context, positions, period);
+        return writer.settled().thenCompose(_ -> inTurn(caller, read));
     }
 
     private CompletableFuture<Statements.Written> closed(int period) {

@@ -119,16 +119,6 @@ final class SealHandler {
         return lastHashes.hashed().copy();
     }
 
-    CompletableFuture<Sealing.ExportedEntries> exportEntries(Sealing.ExportEntries request) {
-        ReadHandler.requireClosed(context, positions, request.period());
-        return scan(request.period(), view -> PeriodExport.entries(view, request.period(), request.page()));
-    }
-
-    CompletableFuture<Sealing.ExportedChain> exportChain(Sealing.ExportChain request) {
-        ReadHandler.requireClosed(context, positions, request.period());
-        return scan(request.period(), view -> PeriodExport.chain(view, request.period(), request.page()));
-    }
-
     /** Reads the view as it stands after the entries applied so far, and before any later one. */
     private <T> CompletableFuture<T> scan(int period, Function<View, T> read) {
         requireDrained(period);

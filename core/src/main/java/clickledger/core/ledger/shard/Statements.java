@@ -4,26 +4,44 @@ import clickledger.core.io.FileRef;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.read.View;
+import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.Statement;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The statements of closed periods. Each is written in the background, after the one before it, while publishing goes
  * on. It follows from entries that no longer change, so one that a checkpoint lacks is simply written again.
  */
 final class Statements {
+    private static final Logger LOG = LoggerFactory.getLogger(Statements.class);
+    private static final long FIRST_PAUSE_MS = 1000;
+    private static final long LONGEST_PAUSE_MS = 600_000;
+
+    /** A held line is several objects, and takes as much memory as this many ads of a ranking. */
+    private static final int ADS_PER_LINE = 4;
+
     private final ReplicaContext context;
     private final RunStore store;
     private final RunSet runSet;
     private final Steps steps;
+    private final int maxHeldLines;
+
+    /** Why the statement that is being written was last thrown away. */
+    private @Nullable String fault;
     /** From the cluster's first period on. */
     private final List<Closed> periods = new ArrayList<>();
 
@@ -35,9 +53,12 @@ final class Statements {
 
     record Written(ClosedPeriod totals, Statement statement) {}
 
+    private record Attempt(Written written, Optional<String> fault) {}
+
     private record Closed(Chain chain, CompletableFuture<Written> written) {}
 
-    Statements(ReplicaContext context, RunStore store, RunSet runSet) {
+    Statements(ReplicaContext context, RunStore store, RunSet runSet, LedgerLimits limits) {
+        maxHeldLines = limits.heldAds() / ADS_PER_LINE;
         this.context = context;
         this.store = store;
         this.runSet = runSet;
@@ -59,12 +80,23 @@ final class Statements {
                 periods.isEmpty() ? null : periods.getLast().written();
         periods.add(new Closed(chain, steps.add(() -> {
             Written before = previous == null ? null : previous.resultNow();
-            return runSet.<Written>read(context.loop()::background, view -> write(view, chain, before));
+            return writeUntilRight(chain, before, FIRST_PAUSE_MS);
         })));
     }
 
     CompletableFuture<Written> of(int period) {
-        return periods.get(period - context.spec().firstPeriod()).written();
+        CompletableFuture<Written> written =
+                periods.get(period - context.spec().firstPeriod()).written();
+        return written.isDone() || fault == null
+                ? written
+                : CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, fault));
+    }
+
+    /** Those up to a period whose own is written, oldest first. */
+    List<Statement> through(int period) {
+        return periods.subList(0, period - context.spec().firstPeriod() + 1).stream()
+                .map(closed -> closed.written().resultNow().statement())
+                .toList();
     }
 
     List<Saved> save(int closedThrough) {
@@ -89,14 +121,40 @@ final class Statements {
                 .map(closed -> closed.written().resultNow().statement().file());
     }
 
-    private Written write(View view, Chain chain, @Nullable Written before) {
-        Iterator<Statement.Account> accounts = before == null
-                ? Collections.emptyIterator()
-                : before.statement().accounts(0);
+    /** A wrong statement is never shown, and stops nothing but the seal. */
+    private CompletableFuture<Written> writeUntilRight(Chain chain, @Nullable Written before, long pauseMs) {
+        return runSet.read(context.loop()::background, view -> write(view, chain, before))
+                .thenCompose(attempt -> {
+                    fault = attempt.fault()
+                            .map(why -> "the statement of " + BillingCalendar.name(chain.period()) + " in "
+                                    + context.shard() + " is being written again, since " + why)
+                            .orElse(null);
+                    if (fault == null) {
+                        return CompletableFuture.completedFuture(attempt.written());
+                    }
+                    LOG.error("On node {}, {}", context.node(), fault);
+                    CompletableFuture<Done> paused = new CompletableFuture<>();
+                    context.loop().schedule(pauseMs, () -> paused.complete(Done.DONE));
+                    return paused.thenCompose(
+                            _ -> writeUntilRight(chain, before, Math.min(2 * pauseMs, LONGEST_PAUSE_MS)));
+                });
+    }
+
+    private Attempt write(View view, Chain chain, @Nullable Written before) {
+        BillingCalendar calendar = context.spec().calendar();
+        List<Run> runs = view.runs(run -> run.mayBill(chain.period()));
         try (Statement.Writer writer = store.writeStatement(chain.period())) {
-            ClosedPeriod totals = new Invoicer(context.spec().calendar(), chain, accounts, writer)
-                    .write(view.entries(run -> run.mayBill(chain.period())));
-            return new Written(totals, writer.finish());
+            ClosedPeriod totals = new Invoicer(calendar, chain, runs, maxHeldLines, accountsOf(before), writer).write();
+            Statement statement = writer.finish();
+            return new Attempt(
+                    new Written(totals, statement),
+                    StatementCheck.faultOf(statement, totals, calendar, runs, accountsOf(before)));
         }
+    }
+
+    private static Iterator<Statement.Account> accountsOf(@Nullable Written written) {
+        return written == null
+                ? Collections.emptyIterator()
+                : written.statement().accounts(0);
     }
 }

@@ -1,6 +1,7 @@
 package clickledger.core.ledger.store;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * One advertiser's sums by ad, in sorted primitive columns. Runs give rows in stretches of rising ad ids, an hour at a
@@ -136,9 +137,14 @@ public final class AdTotals {
 
     /** Drops from settled totals the ads whose entries were all taken away, and gives these totals. */
     public AdTotals withoutEmptyAds() {
+        return retain(ad -> known.figures[ad * FIGURES + ENTRIES] != 0);
+    }
+
+    /** Keeps of settled totals the ads with the wanted places, and gives these totals. */
+    public AdTotals retain(IntPredicate wanted) {
         int kept = 0;
         for (int ad = 0; ad < known.size; ad++) {
-            if (known.figures[ad * FIGURES + ENTRIES] != 0) {
+            if (wanted.test(ad)) {
                 if (kept < ad) {
                     known.copy(ad, 1, known, kept);
                 }
@@ -167,6 +173,11 @@ public final class AdTotals {
         at = 0;
     }
 
+    /** How many ads it holds, settled or not. */
+    public int held() {
+        return known.size + added.size;
+    }
+
     public int size() {
         return known.size;
     }
@@ -183,10 +194,10 @@ public final class AdTotals {
     }
 
     public int compareCost(int ad, int other) {
-        int high = Long.compare(known.figures[ad * FIGURES + COST_HIGH], known.figures[other * FIGURES + COST_HIGH]);
-        return high != 0
-                ? high
-                : Long.compareUnsigned(
-                        known.figures[ad * FIGURES + COST_LOW], known.figures[other * FIGURES + COST_LOW]);
+        return Sum.compareCosts(
+                known.figures[ad * FIGURES + COST_HIGH],
+                known.figures[ad * FIGURES + COST_LOW],
+                known.figures[other * FIGURES + COST_HIGH],
+                known.figures[other * FIGURES + COST_LOW]);
     }
 }

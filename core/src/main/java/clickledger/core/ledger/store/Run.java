@@ -19,6 +19,9 @@ public interface Run {
 
     RowCursor entries();
 
+    /** Sums by ad, each at its hour's first minute. They cover an advertiser's hour wholly or not at all. */
+    RowCursor adHours();
+
     /** Gives rows that add up to the selected entries. They may be roll-ups, right only in the grouping's key. */
     void sum(Selection selection, Grouping grouping, Consumer<Row> into);
 

@@ -52,6 +52,10 @@ public record Selection(
         return publish > afterPublish && publish <= throughPublish;
     }
 
+    public boolean hasAllPublishes(RunSummary run) {
+        return hasPublish(run.firstPublish()) && hasPublish(run.lastPublish());
+    }
+
     public int firstHour() {
         return Row.hourOf(fromMinute);
     }

@@ -15,7 +15,12 @@ public interface Statement {
      * @param invoice the place of its invoice among the shard's, from 1, or 0 if it has none in this period
      * @param priorMicros the sum of its earlier invoices
      */
-    record Account(long advertiserId, long invoice, Amounts total, BigInteger priorMicros) {}
+    record Account(long advertiserId, long invoice, Amounts total, BigInteger priorMicros) {
+        /** The sum of all its invoices, this one included. */
+        public BigInteger balanceMicros() {
+            return priorMicros.add(total.costMicros());
+        }
+    }
 
     /** Takes lines and accounts, each in order. Closing it without {@link #finish} discards the file. */
     interface Writer extends AutoCloseable {

@@ -36,6 +36,10 @@ public class Sum {
         costLow = sum;
     }
 
+    public static int compareCosts(long high, long low, long otherHigh, long otherLow) {
+        return high != otherHigh ? Long.compare(high, otherHigh) : Long.compareUnsigned(low, otherLow);
+    }
+
     public final void clear() {
         clicks = voided = costHigh = costLow = entries = publish = 0;
         reason = 0;

@@ -2,6 +2,7 @@ package clickledger.server.admin.metrics;
 
 import clickledger.server.billing.SealCache;
 import clickledger.server.http.NodeServices;
+import clickledger.server.http.RenderPool;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -36,7 +37,7 @@ public final class MetricsRoute {
 
     private synchronized CompletableFuture<Reply> scrape() {
         if (latest == null || latest.isDone()) {
-            latest = ClusterMetrics.gather(node, seals).thenApplyAsync(this::render);
+            latest = ClusterMetrics.gather(node, seals).thenApplyAsync(this::render, RenderPool.EXECUTOR);
         }
         return latest;
     }

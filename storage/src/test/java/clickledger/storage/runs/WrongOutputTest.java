@@ -1,0 +1,148 @@
+package clickledger.storage.runs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.CountReads;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.DeltaRows;
+import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.InvoiceReads.Line;
+import clickledger.core.ledger.Page;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.TimeRange;
+import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.RunStore;
+import clickledger.core.ledger.store.Statement;
+import clickledger.core.ledger.store.Statement.Account;
+import clickledger.core.replica.Refusal;
+import java.lang.reflect.Proxy;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A wrong statement or roll-up is caught before anyone reads it, and stops no replica. */
+class WrongOutputTest {
+    private static final long NOON_MS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
+    private static final int MINUTE = (int) (NOON_MS / 60_000);
+    private static final int DAY = MINUTE / 1440;
+    private static final int ADS = 600;
+    private static final int WRONG_AD = 555;
+
+    private final TestShard shard = new TestShard(TestShard.spec("UTC", NOON_MS, 1, true), LedgerLimits.TINY);
+    private int faultsLeft;
+    private long batches;
+
+    @Test
+    void aDroppedLineHoldsTheCloseAndSaysWhy() {
+        plantInStatements(written -> written instanceof Line line && line.adId() == WRONG_AD ? null : written);
+        faultsLeft = Integer.MAX_VALUE;
+        sendClicks(shard.spec().calendar().cutMs(DAY));
+        shard.replica().handle(new Sealing.ClosePeriod(DAY, 0));
+        shard.loop().run(10_000);
+
+        assertThatThrownBy(() -> shard.call(new Sealing.ClosePeriod(DAY, 0)))
+                .hasMessageContaining("its lines are not the sums of the entries");
+        assertThatThrownBy(this::invoice).isInstanceOf(Refusal.class);
+        sendClicks(shard.spec().calendar().cutMs(DAY) + 1);
+        assertThat(dashboardClicks()).isEqualTo(2 * ADS);
+
+        faultsLeft = 0;
+        shard.loop().run(60_000);
+        assertThat(invoice().lines()).hasSize(ADS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"total", "number", "carried"})
+    void anAccountThatIsWrongOnceIsWrittenAgain(String field) {
+        plantInStatements(written -> written instanceof Account right
+                ? new Account(
+                        17,
+                        field.equals("number") ? 2 : 1,
+                        field.equals("total") ? Amounts.ZERO : right.total(),
+                        field.equals("carried") ? BigInteger.ONE : BigInteger.ZERO)
+                : written);
+        faultsLeft = 1;
+        sendClicks(shard.spec().calendar().cutMs(DAY));
+        shard.call(new Sealing.ClosePeriod(DAY, 0));
+
+        assertThat(faultsLeft).isZero();
+        assertThat(invoice().invoice())
+                .extracting(
+                        InvoiceReads.Invoice::number, bill -> bill.total().clicks(), InvoiceReads.Invoice::priorMicros)
+                .containsExactly(1L, (long) ADS, BigInteger.ZERO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, Integer.MAX_VALUE})
+    void aRollUpThatCountsAnAdTwiceIsNeverShown(int times) {
+        shard.stores = files -> new PackedRunStore(files, file -> new RollUps(file) {
+            @Override
+            void add(Row entry) {
+                super.add(entry);
+                if (entry.adId == WRONG_AD && faultsLeft-- > 0) {
+                    super.add(entry);
+                }
+            }
+        });
+        shard.restart();
+
+        for (int publish = 1; publish <= 5; publish++) {
+            faultsLeft = times;
+            sendClicks(NOON_MS + publish);
+            assertThat(dashboardClicks()).isEqualTo((long) publish * ADS);
+        }
+    }
+
+    /** While there are faults left, the writer gets what {@code fault} makes of a line or an account, or nothing for null. */
+    private void plantInStatements(UnaryOperator<Object> fault) {
+        shard.stores = files -> {
+            RunStore real = new PackedRunStore(files);
+            return (RunStore) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {RunStore.class}, (_, method, arguments) -> {
+                        Object result = method.invoke(real, arguments);
+                        return result instanceof Statement.Writer writer ? faulty(writer, fault) : result;
+                    });
+        };
+        shard.restart();
+    }
+
+    private Object faulty(Statement.Writer writer, UnaryOperator<Object> fault) {
+        return Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Statement.Writer.class}, (_, method, arguments) -> {
+                    if (arguments == null || faultsLeft == 0) {
+                        return method.invoke(writer, arguments);
+                    }
+                    Object written = fault.apply(arguments[0]);
+                    faultsLeft -= arguments[0].equals(written) ? 0 : 1;
+                    return written == null ? null : method.invoke(writer, written);
+                });
+    }
+
+    private void sendClicks(long throughMs) {
+        List<Delta> clicks = IntStream.rangeClosed(1, ADS)
+                .mapToObj(ad -> new Delta(17, ad, MINUTE, DAY, DeltaRows.ON_TIME, 1, 5000))
+                .toList();
+        shard.deliver(0, new DeltaBatch(++batches, throughMs, batches, Delta.pack(clicks)));
+        shard.loop().run(0);
+    }
+
+    private InvoiceReads.InvoiceWithLines invoice() {
+        return shard.call(new InvoiceReads.ReadInvoice(DAY, 1, 17, Page.first(1000)));
+    }
+
+    private long dashboardClicks() {
+        return shard.call(new CountReads.ReadCounts(17, null, TimeRange.ALL, CountReads.Step.DAY, null, Page.first(1)))
+                .windows()
+                .getFirst()
+                .total()
+                .clicks();
+    }
+}
