@@ -1,5 +1,7 @@
 package clickledger.simulation;
 
+import clickledger.simulation.world.Member;
+import clickledger.core.io.FileStore;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +48,18 @@ class NinetyDaysTest {
         assertThat(disk.files().list())
                 .filteredOn(name -> name.endsWith(".parquet"))
                 .hasSize(DAYS * REQUESTS_A_DAY);
+        assertAStartLeavesOldDaysToTheScrubber(world.group(ShardId.click(0)).members().getFirst(), world);
         assertThat(schedule.audit(schedule.sealAll()).seals()).isGreaterThan(DAYS);
+    }
+
+    private static void assertAStartLeavesOldDaysToTheScrubber(Member member, World world) {
+        FileStore files = member.disk().files();
+        String oldest = files.list(name -> name.endsWith(".parquet")).getFirst();
+        member.node().crash();
+        files.delete(oldest);
+        member.node().start();
+        assertThat(world.scheduler().runUntil(member::serving, 60_000)).isTrue();
+        assertThat(files.list()).doesNotContain(oldest);
+        assertThat(world.scheduler().runUntil(() -> files.list().contains(oldest), 120_000)).isTrue();
     }
 }

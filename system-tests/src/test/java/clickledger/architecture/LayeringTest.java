@@ -1,5 +1,6 @@
 package clickledger.architecture;
 
+import clickledger.core.io.FileStore;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameStartingWith;
@@ -102,6 +103,19 @@ class LayeringTest {
                         (JavaAccess<?> access) -> OUTSIDE_WORLD
                                 .matcher(access.getTarget().getFullName())
                                 .matches()))
+                .check(PRODUCT);
+    }
+
+    /** Its folder gains a thousand files a day, for ever. Only the rebuilding of lost files needs them all. */
+    @Test
+    void aClickShardNeverListsAllItsFiles() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("..core.clicks..", "..storage.ids..", "..storage.verdicts..", "..storage.archive..")
+                .and()
+                .doNotHaveSimpleName("SoundCopies")
+                .should()
+                .callMethod(FileStore.class, "list")
                 .check(PRODUCT);
     }
 

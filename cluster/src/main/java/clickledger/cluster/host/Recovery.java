@@ -43,6 +43,9 @@ final class Recovery {
 
     private static final int MAX_COPY_ROUNDS = 10;
 
+    /** A part is a day of the archive, and no click or verdict reads further back than this. */
+    private static final int RECENT_PARTS = 64;
+
     private final HostServices services;
     private final NodeLoop loop;
     private final ShardId shard;
@@ -94,6 +97,9 @@ final class Recovery {
         /** What the last walk could neither find nor fetch. */
         private final List<FileRef> lost = new ArrayList<>();
 
+        /** Old parts of its own checkpoint. They and their files are left to the scrubber, so that age costs a start nothing. */
+        private Set<FileRef> skipped = Set.of();
+
         Attempt(RaftMember member, Replica.Factory factory, FileStore store, Pacer.Pace pace) {
             this.member = member;
             this.factory = factory;
@@ -110,6 +116,7 @@ final class Recovery {
             if (own != null) {
                 member.restore(own.base());
             }
+            skipped = own == null || !suspects.isEmpty() ? Set.of() : oldParts(own);
             return repairFiles(own)
                     .thenCompose(_ -> needsCopy(own == null ? -1 : own.index()))
                     .thenCompose(needed -> needed ? copyCheckpoint(1) : Steps.done());
@@ -137,7 +144,16 @@ final class Recovery {
                 distrustedUntilMs = loop.elapsedMs() + DISTRUST_MS;
                 return loop.blocking(() -> unlinkIfForeign(file)).thenCompose(_ -> copier.copyFromAny(file, 0));
             };
-            return walk(own == null ? List.of() : own.files(), trusted, fetch)
+            List<FileRef> files = own == null ? List.of() : own.files();
+            return walk(files, trusted, fetch)
+                    .thenCompose(_ -> {
+                        if (skipped.isEmpty() || loop.elapsedMs() >= distrustedUntilMs) {
+                            return Steps.done();
+                        }
+                        // Whatever took a recent file may have taken old ones too.
+                        skipped = Set.of();
+                        return walk(files, trusted, fetch);
+                    })
                     .thenCompose(_ -> loop.blocking(() -> {
                         // The other suspects were written after the checkpoint, and will be written again.
                         doubted.stream()
@@ -232,6 +248,7 @@ final class Recovery {
             return Steps.drain(
                     lists,
                     list -> loop.blocking(() -> list.call().stream()
+.filter(file -> !skipped.contains(file) || !folder.hasSizeOf(file))
                                     .collect(Collectors.partitioningBy(
                                             file -> trusted.test(file) && folder.hasSizeOf(file))))
                             .thenCompose(sure -> {
@@ -246,6 +263,10 @@ final class Recovery {
                                                     (have ? found : (Consumer<FileRef>) lost::add).accept(file));
                                 });
                             }));
+        }
+
+        private static Set<FileRef> oldParts(StoredCheckpoint own) {
+            return own.files().reversed().stream().filter(Attempt::isPart).skip(RECENT_PARTS).collect(Collectors.toSet());
         }
 
         private static boolean isPart(FileRef file) {

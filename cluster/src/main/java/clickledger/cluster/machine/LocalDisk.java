@@ -1,5 +1,6 @@
 package clickledger.cluster.machine;
 
+import java.util.function.Predicate;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -330,6 +331,16 @@ public final class LocalDisk implements Disk {
         @Override
         public List<String> list() {
             return files.list();
+        }
+
+        @Override
+        public List<String> list(Predicate<String> wanted) {
+            return files.list(wanted);
+        }
+
+        @Override
+        public List<String> listWorkingFiles(String prefix) {
+            return files.listWorkingFiles(prefix);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package clickledger.core.io;
 
+import java.util.function.Predicate;
 import java.io.OutputStream;
 import java.util.List;
 
@@ -8,6 +9,9 @@ import java.util.List;
  * java.io.UncheckedIOException}s.
  */
 public interface FileStore {
+    /** Files that end so are kept for ever. */
+    String ARCHIVE_SUFFIX = ".parquet";
+
     /** A file being written. It buffers. Closing it without {@link #finish} discards it. */
     abstract class Sink extends OutputStream {
         /** Makes the file durable and visible in one step, replacing any file of that name. */
@@ -45,8 +49,18 @@ public interface FileStore {
      */
     void read(String name, long position, byte[] into, int offset, int length);
 
-    /** The names of the finished files, sorted. */
+    /** The names of the finished files, sorted. An old click shard has millions. */
     List<String> list();
+
+    /** Those that pass a test, which takes no memory for the others. It still reads the whole folder. */
+    default List<String> list(Predicate<String> wanted) {
+        return list().stream().filter(wanted).toList();
+    }
+
+    /** Those that start so, and are not the archive's. It reads nothing, so the loop may call it. */
+    default List<String> listWorkingFiles(String prefix) {
+        return list(name -> name.startsWith(prefix) && !name.endsWith(ARCHIVE_SUFFIX));
+    }
 
     void delete(String name);
 }

@@ -1,5 +1,7 @@
 package clickledger.server.audit;
 
+import java.util.stream.Stream;
+import java.util.OptionalLong;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
@@ -108,9 +110,18 @@ public final class AuditRoutes {
         FileCursor from = given == null ? new FileCursor(0, 0) : given;
         int limit = call.limit();
         return seals.of(call.period("period"))
-                .thenCompose(seal -> node.ask(
-                                shard, new ReadManifest(Long.MIN_VALUE, seal.cutMs(), Math.max(0, from.segment())))
-                        .thenApply(manifest -> page(manifest, seal.archives().get(shard.index()), from, limit)));
+                .thenCompose(seal -> {
+                    Seal.ArchiveCut cut = seal.archives().get(shard.index());
+                    // What lies before and between the ranges may be years of segments.
+                    OptionalLong next = Stream.concat(cut.attempts().stream(), cut.verdicts().stream())
+                            .filter(range -> range.last() >= from.segment())
+                            .mapToLong(range -> Math.max(range.first(), from.segment()))
+                            .min();
+                    return next.isEmpty()
+                            ? CompletableFuture.completedFuture(new ArchiveFileList(List.of(), null))
+                            : node.ask(shard, new ReadManifest(Long.MIN_VALUE, seal.cutMs(), next.getAsLong()))
+                                    .thenApply(manifest -> page(manifest, cut, from, limit));
+                });
     }
 
     private static ArchiveFileList page(ArchiveManifest manifest, Seal.ArchiveCut cut, FileCursor from, int limit) {

@@ -1,5 +1,8 @@
 package clickledger.storage.disk;
 
+import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.NavigableSet;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Refusal;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class DiskFileStore implements FileStore, AutoCloseable {
     private static final String DRAFT_SUFFIX = ".draft";
     /** The names that {@link #draftOf} gives, and no others, since the folder may hold somebody's files. */
-    private static final String DRAFTS = "*.????????-????-????-????-????????????" + DRAFT_SUFFIX;
+    private static final Pattern DRAFT = Pattern.compile(".*\\..{8}(-.{4}){3}-.{12}" + Pattern.quote(DRAFT_SUFFIX));
 
     private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
@@ -40,6 +43,8 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     private final Path directory;
     private final LoadingCache<String, FileChannel> open;
+
+    private final NavigableSet<String> workingFiles = new ConcurrentSkipListSet<>();
 
     /** Tells a reader that lost a race with {@link #delete} from one whose file went missing. */
     private final Cache<String, Boolean> justDeleted =
@@ -57,9 +62,11 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
                 .build(this::openChannel);
         try {
             Durable.createDirectories(directory);
-            try (DirectoryStream<Path> drafts = Files.newDirectoryStream(directory, DRAFTS)) {
-                for (Path draft : drafts) {
-                    Files.deleteIfExists(draft);
+            for (String name : names(name -> !name.endsWith(ARCHIVE_SUFFIX))) {
+                if (DRAFT.matcher(name).matches()) {
+                    Files.deleteIfExists(directory.resolve(name));
+                } else if (!name.endsWith(DRAFT_SUFFIX)) {
+                    workingFiles.add(name);
                 }
             }
         } catch (IOException e) {
@@ -85,6 +92,9 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         try {
             return new DiskSink(opener, draftOf(path(name)), path(name), () -> {
                 justDeleted.invalidate(name);
+ if (!name.endsWith(ARCHIVE_SUFFIX)) {
+ workingFiles.add(name);
+}
                 forget(name);
             });
         } catch (IOException e) {
@@ -120,11 +130,22 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     @Override
     public List<String> list() {
+        return list(_ -> true);
+    }
+
+    @Override
+    public List<String> list(Predicate<String> wanted) {
+        return names(name -> !name.endsWith(DRAFT_SUFFIX) && wanted.test(name));
+    }
+
+    @Override
+    public List<String> listWorkingFiles(String prefix) {
+        return List.copyOf(workingFiles.subSet(prefix, prefix + Character.MAX_VALUE));
+    }
+
+    private List<String> names(Predicate<String> wanted) {
         try (Stream<Path> files = Files.list(directory)) {
-            return files.map(file -> file.getFileName().toString())
-                    .filter(name -> !name.endsWith(DRAFT_SUFFIX))
-                    .sorted()
-                    .toList();
+            return files.map(file -> file.getFileName().toString()).filter(wanted).sorted().toList();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list " + directory, e);
         }
@@ -138,6 +159,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
                 Files.deleteIfExists(directory.resolve(Files.readSymbolicLink(path(name))));
             }
             Files.deleteIfExists(path(name));
+            workingFiles.remove(name);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + path(name), e);
         }

@@ -195,9 +195,8 @@ final class Segments {
         for (FileRef file : state.write().files()) {
             named.add(file.name());
         }
-
-        for (String name : store.list()) {
-            if (name.startsWith(Formats.PREFIX) && !named.contains(name)) {
+        for (String name : store.listWorkingFiles(Formats.PREFIX)) {
+            if (!named.contains(name)) {
                 store.delete(name);
             }
         }

@@ -157,8 +157,8 @@ public final class RunVerdictStore implements VerdictStore {
         if (merging != null) {
             kept.add(merging.span().fileName());
         }
-        for (String name : files.list()) {
-            if (name.startsWith(RunInfo.Span.PREFIX) && !kept.contains(name)) {
+        for (String name : files.listWorkingFiles(RunInfo.Span.PREFIX)) {
+            if (!kept.contains(name)) {
                 files.delete(name);
             }
         }

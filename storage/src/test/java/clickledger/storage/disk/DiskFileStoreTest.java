@@ -97,4 +97,21 @@ class DiskFileStoreTest {
             return sink.finish();
         }
     }
+
+    @Test
+    void knowsItsWorkingFilesWithoutReadingTheFolder(@TempDir Path parent) throws IOException {
+        Path files = Files.createDirectory(parent.resolve("files"));
+        for (String name : List.of("run-1", "run-2", "run-3.parquet", "spill-1")) {
+            Files.createFile(files.resolve(name));
+        }
+        try (DiskFileStore opened = new DiskFileStore(files)) {
+            try (FileStore.Sink finished = opened.create("run-4")) {
+                finished.finish();
+            }
+            opened.create("run-5").close();
+            opened.delete("run-1");
+            Files.move(files, parent.resolve("out of reach"));
+            assertThat(opened.listWorkingFiles("run-")).containsExactly("run-2", "run-4");
+        }
+    }
 }

@@ -46,8 +46,9 @@ final class LocalCopies implements ArchivedRows {
         this.format = format;
         this.catalog = catalog;
         this.rawSegments = rawSegments;
-        for (String name : context.files().list()) {
-            ArchiveNames.segmentOf(name).ifPresent(number -> found(number, name));
+        long firstRecent = catalog.days().endSegment();
+        for (String name : context.files().list(name -> ArchiveNames.segmentOf(name).orElse(-1) >= firstRecent)) {
+            found(ArchiveNames.segmentOf(name).orElseThrow(), name);
         }
         catalog.recent().forEach(this::settle);
     }

@@ -118,8 +118,8 @@ public final class Outbox {
     /** Deletes the files that the latest save, now durable, doesn't name. */
     public void deleteObsolete(State saved) {
         Set<String> kept = saved.files().stream().map(FileRef::name).collect(Collectors.toSet());
-        for (String name : context.files().list()) {
-            if (name.startsWith(SpillFile.PREFIX) && !kept.contains(name)) {
+        for (String name : context.files().listWorkingFiles(SpillFile.PREFIX)) {
+            if (!kept.contains(name)) {
                 context.files().delete(name);
             }
         }
