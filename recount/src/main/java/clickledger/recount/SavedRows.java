@@ -9,13 +9,14 @@ import java.util.stream.Stream;
 
 /**
  * The rows that a recount's passes leave in one table, as a folder of Parquet files. They can be found again, so when
- * the disk has no room for more, all are dropped and the recount goes on.
+ * the disk has no room for more, all are dropped and the recount goes on. Each file is named by its SHA-256, since DuckDB checks no checksum.
  */
 final class SavedRows {
     private final Path folder;
     private final String rows;
     private final int bytesPerRow;
     private boolean whole = true;
+    private int saved;
 
     /** @param rows SQL for them */
     SavedRows(Path folder, String rows, int bytesPerRow) {
@@ -28,7 +29,14 @@ final class SavedRows {
         this.bytesPerRow = bytesPerRow;
     }
 
+    /** Fails with a {@link BrokenArchiveException} if one has changed. */
     static List<Path> filesIn(Path folder) {
+        List<Path> files = list(folder);
+        files.forEach(file -> Hashing.check(file, file.getFileName().toString().replaceFirst(".*-", "")));
+        return files;
+    }
+
+    private static List<Path> list(Path folder) {
         try (Stream<Path> files = Files.list(folder)) {
             return files.sorted().toList();
         } catch (IOException e) {
@@ -37,7 +45,7 @@ final class SavedRows {
     }
 
     static long sizeBytes(Path folder) {
-        return filesIn(folder).stream()
+        return list(folder).stream()
                 .mapToLong(file -> file.toFile().length())
                 .sum();
     }
@@ -53,9 +61,13 @@ final class SavedRows {
             drop();
             return;
         }
-        database.set("file", Database.literal(folder.resolve(files().size() + ".parquet")));
+        Path draft = folder.resolve("draft");
+        database.set("file", Database.literal(draft));
         try {
             database.execute("COPY ${rows} TO ${file} (FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1)");
+            Files.move(draft, folder.resolve(saved++ + "-" + Hashing.of(draft)));
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't rename " + draft, e);
         } catch (Database.OutOfRoomException _) {
             drop();
         }

@@ -1,5 +1,6 @@
 package clickledger.simulation;
 
+import java.io.IOException;
 import clickledger.simulation.world.Member;
 import clickledger.core.io.FileStore;
 import static clickledger.testkit.CountingModel.DAY_MS;
@@ -26,7 +27,7 @@ class NinetyDaysTest {
     private static final int BYTES_A_DAY = 300;
 
     @Test
-    void checkpointsStayFlatWhileTheArchiveGrowsAndEveryDayIsStillExact() {
+    void checkpointsStayFlatWhileTheArchiveGrowsAndEveryDayIsStillExact() throws IOException {
         Schedule schedule = new Schedule(0, Setup.small(SEGMENT_ROWS, false, 1000), UnaryOperator.identity());
         World world = schedule.world();
         Disk disk = world.group(ShardId.click(0)).members().getFirst().disk();
@@ -52,11 +53,11 @@ class NinetyDaysTest {
         assertThat(schedule.audit(schedule.sealAll()).seals()).isGreaterThan(DAYS);
     }
 
-    private static void assertAStartLeavesOldDaysToTheScrubber(Member member, World world) {
+    private static void assertAStartLeavesOldDaysToTheScrubber(Member member, World world) throws IOException {
         FileStore files = member.disk().files();
         String oldest = files.list(name -> name.endsWith(".parquet")).getFirst();
         member.node().crash();
-        files.delete(oldest);
+        member.node().dataDisk().delete(member.shard() + "/files/" + oldest);
         member.node().start();
         assertThat(world.scheduler().runUntil(member::serving, 60_000)).isTrue();
         assertThat(files.list()).doesNotContain(oldest);

@@ -1,5 +1,9 @@
 package clickledger.server.recount;
 
+import clickledger.recount.BrokenArchiveException;
+import java.io.UncheckedIOException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import clickledger.cluster.machine.LowPriorityThreads;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
@@ -43,6 +47,7 @@ public final class FindingLists {
         ShardRecount start(ShardId shard, int period, Limits limits);
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(FindingLists.class);
     private static final int MAX_KEPT = 256;
     private static final long MAX_KEPT_BYTES = 4L << 30;
     private static final int MAX_WAITING_LISTS = 16;
@@ -125,12 +130,24 @@ public final class FindingLists {
         return Done.DONE;
     }
 
-    /** If the list is deleted meanwhile, this fails, and asking again makes it again. */
+    /** A list that is damaged, or is deleted meanwhile, is made again when the caller asks again. */
     private Page page(Read request) {
-        Findings findings = new Findings(list(request.shard(), request.period()));
-        return request.conflicts()
-                ? new Page(findings.conflicts(request.fromPosition(), request.limit()), List.of())
-                : new Page(List.of(), findings.unmatched(request.fromPosition(), request.limit()));
+        Path list = list(request.shard(), request.period());
+        Findings findings = new Findings(list);
+        try {
+            return request.conflicts()
+                    ? new Page(findings.conflicts(request.fromPosition(), request.limit()), List.of())
+                    : new Page(List.of(), findings.unmatched(request.fromPosition(), request.limit()));
+        } catch (BrokenArchiveException | UncheckedIOException e) {
+            LOG.warn("The findings in {} can't be read, and will be made again: {}", list, e.getMessage());
+            forget(list);
+            throw notReady();
+        }
+    }
+
+    private synchronized void forget(Path list) {
+        kept.remove(list);
+        Scratch.delete(list);
     }
 
     private long keptBytes() {

@@ -1,5 +1,6 @@
 package clickledger.server.recount;
 
+import java.util.stream.Stream;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -222,6 +223,24 @@ class RecountServiceTest {
     static ClusterSpec spec(long createdAtMs, long graceMs) {
         BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, graceMs, createdAtMs);
         return new ClusterSpec("test", createdAtMs, false, calendar, "USD", 2, 1, 1, ClusterSpec.Salting.HOT, 1, 1000);
+    }
+
+    @Test
+    void aDamagedListIsMadeAgainAndNeverServed() throws IOException {
+        archive("a", 1, START_MS);
+        archive("a", 2, START_MS);
+        result();
+        FindingLists.Read read = new FindingLists.Read(SHARD, PERIOD, true, 0, 10);
+        FindingLists.Page sound = service.findings(read).join();
+        assertThat(sound.conflicts()).hasSize(1);
+        try (Stream<Path> files = Files.walk(store.directory().resolveSibling("scratch"))) {
+            Path list = files.filter(file -> Files.isRegularFile(file) && file.getParent().endsWith(SHARD + "-" + PERIOD)).findAny().orElseThrow();
+            byte[] bytes = Files.readAllBytes(list);
+            bytes[40] ^= 1;
+            Files.write(list, bytes);
+        }
+        assertThatThrownBy(() -> service.findings(read).join()).hasMessageContaining("ask again soon");
+        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> service.findings(read).join().equals(sound));
     }
 
     /** Each request waits for the recount, for a while. */
