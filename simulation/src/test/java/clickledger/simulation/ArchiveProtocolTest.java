@@ -1,5 +1,8 @@
 package clickledger.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.io.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.StoreAttempts;
@@ -58,6 +61,7 @@ class ArchiveProtocolTest {
     private final List<Integer> restarted = new ArrayList<>();
     private final List<Integer> checkers = new ArrayList<>();
     private int wrongWrites;
+    private byte[] digestToSpoil = {};
     private boolean eachWriteDiffers;
     private boolean memoryLasts;
     private int clicks;
@@ -228,6 +232,27 @@ class ArchiveProtocolTest {
         assertEveryClickCostsOne();
     }
 
+    @Test
+    void aWrongDigestInTheLogIsOutgrown() {
+        StoreAttempts segment = segmentOfClicks();
+        ByteWriter logged = new ByteWriter(16);
+        logged.writeSigned(EntryDigest.of(new AttemptRows(segment.rows())).sum());
+        digestToSpoil = logged.toArray();
+        inspector.ask(SHARD, segment);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(1);
+        assertEveryClickCostsOne();
+        assertThat(restarted).isNotEmpty();
+    }
+
+    private byte[] spoilDigest(byte[] entry) {
+        int at = new String(entry, ISO_8859_1).indexOf(new String(digestToSpoil, ISO_8859_1));
+        if (at > 0) {
+            entry[at] ^= 2;
+        }
+        return entry;
+    }
+
     private void assertEveryClickCostsOne() {
         ArchivedSegment listed = inspector.ask(SHARD, WHOLE).segments().getFirst();
         for (Member member : world.group(SHARD).members()) {
@@ -303,7 +328,8 @@ class ArchiveProtocolTest {
         Replica.Factory replicas = memoryLasts && context.shard().equals(SHARD)
                 ? Product.clicks(Product.ROOMY_NODE, format)
                 : Product.replicas(format);
-        return replicas.open(flaky, checkpoint);
+        ReplicaContext spoiling = Interposer.wrap(ReplicaContext.class, flaky, "propose", (entry, propose) -> propose.apply(spoilDigest((byte[]) entry)));
+        return replicas.open(spoiling, checkpoint);
     }
 
     /** The simulation takes a replica that stops itself for a bug. Here it is expected. */
