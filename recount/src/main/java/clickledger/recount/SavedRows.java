@@ -45,9 +45,7 @@ final class SavedRows {
     }
 
     static long sizeBytes(Path folder) {
-        return list(folder).stream()
-                .mapToLong(file -> file.toFile().length())
-                .sum();
+        return list(folder).stream().mapToLong(file -> file.toFile().length()).sum();
     }
 
     /** @param roomBytes what all the files together may take */

@@ -1,8 +1,6 @@
 package clickledger.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import clickledger.core.clicks.archive.EntryDigest;
-import clickledger.core.io.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.StoreAttempts;
@@ -12,8 +10,10 @@ import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Sha256;
@@ -328,7 +328,8 @@ class ArchiveProtocolTest {
         Replica.Factory replicas = memoryLasts && context.shard().equals(SHARD)
                 ? Product.clicks(Product.ROOMY_NODE, format)
                 : Product.replicas(format);
-        ReplicaContext spoiling = Interposer.wrap(ReplicaContext.class, flaky, "propose", (entry, propose) -> propose.apply(spoilDigest((byte[]) entry)));
+        ReplicaContext spoiling = Interposer.wrap(
+                ReplicaContext.class, flaky, "propose", (entry, propose) -> propose.apply(spoilDigest((byte[]) entry)));
         return replicas.open(spoiling, checkpoint);
     }
 

@@ -1,16 +1,16 @@
 package clickledger.simulation;
 
-import java.io.IOException;
-import clickledger.simulation.world.Member;
-import clickledger.core.io.FileStore;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Disk;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -27,7 +27,7 @@ class NinetyDaysTest {
     private static final int BYTES_A_DAY = 300;
 
     @Test
-    void checkpointsStayFlatWhileTheArchiveGrowsAndEveryDayIsStillExact() throws IOException {
+    void checkpointsStayFlatWhileTheArchiveGrowsAndEveryDayIsStillExact() {
         Schedule schedule = new Schedule(0, Setup.small(SEGMENT_ROWS, false, 1000), UnaryOperator.identity());
         World world = schedule.world();
         Disk disk = world.group(ShardId.click(0)).members().getFirst().disk();
@@ -49,18 +49,23 @@ class NinetyDaysTest {
         assertThat(disk.files().list())
                 .filteredOn(name -> name.endsWith(".parquet"))
                 .hasSize(DAYS * REQUESTS_A_DAY);
-        assertAStartLeavesOldDaysToTheScrubber(world.group(ShardId.click(0)).members().getFirst(), world);
+        assertAStartLeavesOldDaysToTheScrubber(
+                world.group(ShardId.click(0)).members().getFirst(), world);
         assertThat(schedule.audit(schedule.sealAll()).seals()).isGreaterThan(DAYS);
     }
 
-    private static void assertAStartLeavesOldDaysToTheScrubber(Member member, World world) throws IOException {
-        FileStore files = member.disk().files();
-        String oldest = files.list(name -> name.endsWith(".parquet")).getFirst();
+    private static void assertAStartLeavesOldDaysToTheScrubber(Member member, World world) {
+        String oldest = member.shard() + "/files/"
+                + member.disk().files().listWorkingFiles("manifest-").getFirst();
+        SimulatedDisk disk = member.node().dataDisk();
+        byte[] sound = disk.peek(oldest).clone();
         member.node().crash();
-        member.node().dataDisk().delete(member.shard() + "/files/" + oldest);
+        member.node().expectDiskErrors();
+        disk.flipBit(oldest);
         member.node().start();
         assertThat(world.scheduler().runUntil(member::serving, 60_000)).isTrue();
-        assertThat(files.list()).doesNotContain(oldest);
-        assertThat(world.scheduler().runUntil(() -> files.list().contains(oldest), 120_000)).isTrue();
+        assertThat(disk.peek(oldest)).isNotEqualTo(sound);
+        assertThat(world.scheduler().runUntil(() -> Arrays.equals(disk.peek(oldest), sound), 120_000))
+                .isTrue();
     }
 }

@@ -248,7 +248,7 @@ final class Recovery {
             return Steps.drain(
                     lists,
                     list -> loop.blocking(() -> list.call().stream()
-.filter(file -> !skipped.contains(file) || !folder.hasSizeOf(file))
+                                    .filter(file -> !skipped.contains(file) || !folder.hasSizeOf(file))
                                     .collect(Collectors.partitioningBy(
                                             file -> trusted.test(file) && folder.hasSizeOf(file))))
                             .thenCompose(sure -> {
@@ -266,7 +266,10 @@ final class Recovery {
         }
 
         private static Set<FileRef> oldParts(StoredCheckpoint own) {
-            return own.files().reversed().stream().filter(Attempt::isPart).skip(RECENT_PARTS).collect(Collectors.toSet());
+            return own.files().reversed().stream()
+                    .filter(Attempt::isPart)
+                    .skip(RECENT_PARTS)
+                    .collect(Collectors.toSet());
         }
 
         private static boolean isPart(FileRef file) {

@@ -131,6 +131,21 @@ class DiskFaultTest {
     }
 
     @Test
+    void aStartThatMissesARecentFileLooksForTheOldOnesToo() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            Node node = cluster.node(2);
+            cluster.add(140 * NumberList.NUMBERS_PER_FILE, 0);
+            await().until(() -> Files.exists(node.shardFile("files/numbers-139")));
+            node.stop();
+            Files.delete(node.shardFile("files/numbers-1"));
+            Files.delete(node.shardFile("files/numbers-100"));
+            node.start();
+            await().until(node::serves);
+            assertThat(node.shardFile("files/numbers-1")).exists();
+        }
+    }
+
+    @Test
     void aDamagedCheckpointOrVoteIsNoticedAtStart() throws IOException {
         try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
             Node node = cluster.node(2);

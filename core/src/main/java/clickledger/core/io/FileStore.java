@@ -1,8 +1,8 @@
 package clickledger.core.io;
 
-import java.util.function.Predicate;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One replica's flat folder of immutable files. Safe for any thread. I/O errors are {@link

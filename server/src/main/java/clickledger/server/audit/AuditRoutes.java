@@ -1,7 +1,5 @@
 package clickledger.server.audit;
 
-import java.util.stream.Stream;
-import java.util.OptionalLong;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
@@ -27,11 +25,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that an auditor needs of a sealed period. {@code clickledger export} reads these. */
@@ -109,19 +109,18 @@ public final class AuditRoutes {
         FileCursor given = call.cursor(FileCursor.class);
         FileCursor from = given == null ? new FileCursor(0, 0) : given;
         int limit = call.limit();
-        return seals.of(call.period("period"))
-                .thenCompose(seal -> {
-                    Seal.ArchiveCut cut = seal.archives().get(shard.index());
-                    // What lies before and between the ranges may be years of segments.
-                    OptionalLong next = Stream.concat(cut.attempts().stream(), cut.verdicts().stream())
-                            .filter(range -> range.last() >= from.segment())
-                            .mapToLong(range -> Math.max(range.first(), from.segment()))
-                            .min();
-                    return next.isEmpty()
-                            ? CompletableFuture.completedFuture(new ArchiveFileList(List.of(), null))
-                            : node.ask(shard, new ReadManifest(Long.MIN_VALUE, seal.cutMs(), next.getAsLong()))
-                                    .thenApply(manifest -> page(manifest, cut, from, limit));
-                });
+        return seals.of(call.period("period")).thenCompose(seal -> {
+            Seal.ArchiveCut cut = seal.archives().get(shard.index());
+            // What lies before and between the ranges may be years of segments.
+            OptionalLong next = Stream.concat(cut.attempts().stream(), cut.verdicts().stream())
+                    .filter(range -> range.last() >= from.segment())
+                    .mapToLong(range -> Math.max(range.first(), from.segment()))
+                    .min();
+            return next.isEmpty()
+                    ? CompletableFuture.completedFuture(new ArchiveFileList(List.of(), null))
+                    : node.ask(shard, new ReadManifest(Long.MIN_VALUE, seal.cutMs(), next.getAsLong()))
+                            .thenApply(manifest -> page(manifest, cut, from, limit));
+        });
     }
 
     private static ArchiveFileList page(ArchiveManifest manifest, Seal.ArchiveCut cut, FileCursor from, int limit) {

@@ -1,18 +1,16 @@
 package clickledger.server.recount;
 
-import clickledger.recount.BrokenArchiveException;
-import java.io.UncheckedIOException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import clickledger.cluster.machine.LowPriorityThreads;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Findings;
 import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +24,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The conflicts and unmatched verdicts of the periods that this node recounted last. They follow from the archive, so

@@ -1,6 +1,5 @@
 package clickledger.server.recount;
 
-import java.util.stream.Stream;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -44,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -234,13 +234,18 @@ class RecountServiceTest {
         FindingLists.Page sound = service.findings(read).join();
         assertThat(sound.conflicts()).hasSize(1);
         try (Stream<Path> files = Files.walk(store.directory().resolveSibling("scratch"))) {
-            Path list = files.filter(file -> Files.isRegularFile(file) && file.getParent().endsWith(SHARD + "-" + PERIOD)).findAny().orElseThrow();
+            Path list = files.filter(file ->
+                            Files.isRegularFile(file) && file.getParent().endsWith(SHARD + "-" + PERIOD))
+                    .findAny()
+                    .orElseThrow();
             byte[] bytes = Files.readAllBytes(list);
             bytes[40] ^= 1;
             Files.write(list, bytes);
         }
         assertThatThrownBy(() -> service.findings(read).join()).hasMessageContaining("ask again soon");
-        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> service.findings(read).join().equals(sound));
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> service.findings(read).join().equals(sound));
     }
 
     /** Each request waits for the recount, for a while. */

@@ -1,8 +1,5 @@
 package clickledger.storage.disk;
 
-import java.util.function.Predicate;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.NavigableSet;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Refusal;
@@ -16,13 +13,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,9 +91,9 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         try {
             return new DiskSink(opener, draftOf(path(name)), path(name), () -> {
                 justDeleted.invalidate(name);
- if (!name.endsWith(ARCHIVE_SUFFIX)) {
- workingFiles.add(name);
-}
+                if (!name.endsWith(ARCHIVE_SUFFIX)) {
+                    workingFiles.add(name);
+                }
                 forget(name);
             });
         } catch (IOException e) {
@@ -145,7 +144,10 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     private List<String> names(Predicate<String> wanted) {
         try (Stream<Path> files = Files.list(directory)) {
-            return files.map(file -> file.getFileName().toString()).filter(wanted).sorted().toList();
+            return files.map(file -> file.getFileName().toString())
+                    .filter(wanted)
+                    .sorted()
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list " + directory, e);
         }

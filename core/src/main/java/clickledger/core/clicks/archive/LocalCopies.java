@@ -47,7 +47,8 @@ final class LocalCopies implements ArchivedRows {
         this.catalog = catalog;
         this.rawSegments = rawSegments;
         long firstRecent = catalog.days().endSegment();
-        for (String name : context.files().list(name -> ArchiveNames.segmentOf(name).orElse(-1) >= firstRecent)) {
+        for (String name :
+                context.files().list(name -> ArchiveNames.segmentOf(name).orElse(-1) >= firstRecent)) {
             found(ArchiveNames.segmentOf(name).orElseThrow(), name);
         }
         catalog.recent().forEach(this::settle);
