@@ -53,9 +53,16 @@ spread every sender over all leaders. With no lag, a write pays two clock reads.
   an interval, and counts as its point nearest to our own time.
 - **A restart in turn is no full stop.** A starting node often hears one peer first. It joins any node whose clock has kept running, or each
   rolling restart would allow 5 minutes and open a day of pulling.
+- **A node that is alone must not slew.** Its majority is itself. The simulation found one that slewed toward its wrong wall clock, and
+  later led the others ahead, since they follow the latest time.
 - **Short stops must allow pulling too.** Machines may boot with the time at which they stopped, and be set right later.
 
 What is believed without a second witness: the monotonic clock of a sole survivor, and the wall clock of a new or restored cluster.
+
+## On real processes
+
+Three nodes with TLS were killed for 8 minutes, and one sender then tried a fresh click every 2 s. It got `retry` for 15 min 4 s from the
+start, and the cluster time was then 35 ms from the wall clock.
 
 ## Backups
 

@@ -10,5 +10,6 @@ amount as its sealed invoice. Each block of the other file has a right checksum,
 | That, and the file's checksum in its name | Whoever writes that name writes the same bytes. The wrong disk mounted shows as missing files. **Built.** |
 
 Links that exist already point to names without a checksum, where the damage may have been done. Such a file is read through before a
-replica starts, and then copied to its new name. If it is wrong only the link is dropped, since the file is somebody's. For the same
+replica starts, and then copied to its new name. If it is wrong only the link is dropped, since the file is somebody's. My first version
+kept the link until the move, and a one-node cluster, with no replica to copy from, went on reading the other cluster's statement. For the same
 reason the old copy is left for the operator to delete: a restored cluster has the same bytes under the same name, and links to them too.

@@ -16,7 +16,8 @@ The admin token's revocation is an entry of the table, with the token's hash. By
 whose admin token is new, and lock its operator out. The file also says whether that token is revoked, since it must work with no quorum.
 A node with no file honours it, so that `status` can explain why a new cluster has no quorum. `nodes add` and `nodes replace` therefore write an empty one.
 
-A revocation can no longer be undone by editing a setting, so the last operator token can't be revoked.
+A revocation can no longer be undone by editing a setting, so the last operator token can't be revoked. I first checked that only before
+logging. `TokensTest` revoked the last two at once in 1 of 60 seeds, so applying the entry checks it too.
 
 ## The audit log
 

@@ -149,6 +149,19 @@ class NodeClockTest {
     }
 
     @Test
+    void aNodeThatIsAloneDoesNotSlewTowardItsOwnWallClock() {
+        clocks.box(1).cutOff = true;
+        clocks.box(1).wallErrorMs = DAY;
+        clocks.roundMs = 10 * SECOND;
+        clocks.run(3 * HOUR);
+
+        clocks.setAllWallErrors(DAY);
+        clocks.box(1).cutOff = false;
+        clocks.run(20 * SECOND);
+        assertOffBy(0);
+    }
+
+    @Test
     void lopsidedDelaysDoNotMakeALaggingClusterRunFast() {
         clocks.setAllWallErrors(3 * DAY);
         clocks.delayMs = 1900;

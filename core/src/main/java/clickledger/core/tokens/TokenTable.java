@@ -1,6 +1,7 @@
 package clickledger.core.tokens;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
@@ -39,8 +40,10 @@ public final class TokenTable implements Concern {
     @Format("tokens.log.created")
     record Created(Token token) implements Entry {}
 
+    /** @param adminSha256 null in entries from before the last operator token was protected */
     @Format("tokens.log.revoked")
-    record Revoked(String name, Token.Act act) implements Entry {}
+    record Revoked(
+            String name, Token.Act act, @Since(1) @Nullable String adminSha256) implements Entry {}
 
     @Format("tokens.checkpoint")
     private record Saved(List<Token> changes) {}
@@ -57,7 +60,7 @@ public final class TokenTable implements Concern {
     public Object apply(byte[] entry) {
         return switch (Wire.decode(entry, Entry.class)) {
             case Created(Token token) -> create(token);
-            case Revoked(String name, Token.Act act) -> revoke(name, act);
+            case Revoked revoked -> revoke(revoked);
         };
     }
 
@@ -95,29 +98,40 @@ public final class TokenTable implements Concern {
                 });
     }
 
+    /** Checked before logging too, since a node with the setting {@code admin.token} asks again and again. */
     private Entry revocation(Revoke request, Token.Act act) {
-        Token revokedAdmin = byName.get(Token.ADMIN);
-        boolean adminWorks = revokedAdmin == null || !revokedAdmin.sha256().equals(request.adminSha256());
+        if (isLastOperator(request.name(), request.adminSha256())) {
+            throw lastOperator(request.name());
+        }
+        return new Revoked(request.name(), act, request.adminSha256());
+    }
+
+    private boolean isLastOperator(String name, String adminSha256) {
         Stream<String> operators = byName.values().stream()
                 .filter(token -> token.role() == Role.OPERATOR && token.revoked() == null)
                 .map(Token::name);
-        if (Stream.concat(operators, adminWorks ? Stream.of(Token.ADMIN) : Stream.empty())
-                .allMatch(request.name()::equals)) {
-            throw new Refusal(
-                    Refusal.Code.CONFLICT, request.name() + " is the last operator token; create another one first");
-        }
-        if (!request.name().equals(Token.ADMIN)) {
-            return new Revoked(request.name(), act);
-        }
+        return Stream.concat(
+                        operators,
+                        Stream.of(admin(adminSha256))
+                                .filter(admin -> admin.revoked() == null)
+                                .map(Token::name))
+                .allMatch(name::equals);
+    }
+
+    private static Refusal lastOperator(String name) {
+        return new Refusal(Refusal.Code.CONFLICT, name + " is the last operator token; create another one first");
+    }
+
+    private Token admin(String sha256) {
+        Token revoked = byName.get(Token.ADMIN);
         Token.Act created = new Token.Act(control.replica().spec().createdAtMs(), Token.ADMIN);
-        return new Created(new Token(Token.ADMIN, Role.OPERATOR, null, request.adminSha256(), created, act));
+        return revoked != null && revoked.sha256().equals(sha256)
+                ? revoked
+                : new Token(Token.ADMIN, Role.OPERATOR, null, sha256, created, null);
     }
 
     private Object create(Token token) {
         Token known = byName.get(token.name());
-        if (token.name().equals(Token.ADMIN)) {
-            return known != null && known.sha256().equals(token.sha256()) ? known : put(token);
-        }
         if (known != null) {
             return known.sha256().equals(token.sha256())
                     ? known
@@ -128,12 +142,17 @@ public final class TokenTable implements Concern {
                 : new Refusal(Refusal.Code.CONFLICT, "a cluster holds at most " + MAX_TOKENS + " tokens");
     }
 
-    private Object revoke(String name, Token.Act act) {
-        Token known = byName.get(name);
+    private Object revoke(Revoked entry) {
+        String name = entry.name();
+        String adminSha256 = entry.adminSha256();
+        if (adminSha256 != null && isLastOperator(name, adminSha256)) {
+            return lastOperator(name);
+        }
+        Token known = adminSha256 != null && name.equals(Token.ADMIN) ? admin(adminSha256) : byName.get(name);
         if (known == null) {
             return new Refusal(Refusal.Code.NOT_FOUND, "no token has that name");
         }
-        return known.revoked() == null ? put(known.revokedBy(act)) : known;
+        return known.revoked() == null ? put(known.revokedBy(entry.act())) : known;
     }
 
     private Token put(Token token) {
