@@ -29,6 +29,8 @@ public record Verdict(
     public enum Action {
         VOID,
         /** Withdraws the void with the same verdict id and click id, for good. */
-        RETRACT
+        RETRACT,
+        /** The same, but rejected as {@code no_void} and not stored if there is no such void. */
+        RETRACT_IF_FOUND
     }
 }

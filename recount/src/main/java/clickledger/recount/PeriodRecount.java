@@ -278,6 +278,7 @@ public final class PeriodRecount implements AutoCloseable {
         database.set("previous_cut_ms", borders.previousCutMs());
         database.set("from_ms", fromMs);
         database.set("to_ms", throughMs);
+        database.set("rules_version", Rules.VERSION);
         database.execute(Database.script("rules"));
         return database;
     }

@@ -49,6 +49,7 @@ final class SliceRecount {
         database.set("verdicts", "(FROM " + verdicts + " WHERE " + ids.test("hash_of(click_id)") + ")");
         database.execute(Database.script("histories"));
         new Suspects(database, archive, limits, endMs).find(ids, fromMs, lastMs);
+        database.set("attempts", archive.table(Kind.ATTEMPTS, archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs)));
         database.execute(Database.script("judged"));
         return database.number("SELECT count(*) FROM suspects");
     }
@@ -75,17 +76,23 @@ final class SliceRecount {
     private void loadUntilSettled() {
         boolean judged = database.number("SELECT count(*) FROM judged") > 0;
         for (boolean loadedMore = true; loadedMore; ) {
-            List<SegmentFiles> needed = new ArrayList<>();
-            database.query(
-                    Database.script("needed-attempts"),
-                    row -> needed.addAll(
-                            archive.overlapping(Kind.ATTEMPTS, row.getLong(1), Math.min(row.getLong(2), lastMs))));
-            loadedMore = load(Kind.ATTEMPTS, needed);
+            loadedMore = loadAttempts("needed-attempts");
             if (judged) {
                 long firstMs = database.number(Database.script("needed-verdicts"));
                 loadedMore |= load(Kind.VERDICTS, archive.overlapping(Kind.VERDICTS, firstMs, lastMs));
+                loadedMore = loadedMore || loadAttempts("needed-neighbours");
             }
         }
+    }
+
+    /** Gathers from the ranges of stamps that the script gives. */
+    private boolean loadAttempts(String script) {
+        List<SegmentFiles> needed = new ArrayList<>();
+        database.query(
+                Database.script(script),
+                row -> needed.addAll(
+                        archive.overlapping(Kind.ATTEMPTS, row.getLong(1), Math.min(row.getLong(2), lastMs))));
+        return load(Kind.ATTEMPTS, needed);
     }
 
     /** Gathers the suspects' rows from those of the files that were not read yet, and says whether it found any. */
@@ -119,6 +126,7 @@ final class SliceRecount {
             range.select(database);
             database.execute(Database.script("judge-attempts"));
             if (!verdictsLoaded.isEmpty()) {
+                database.execute(Database.script("name-clicks"));
                 database.execute(Database.script("judge-verdicts"));
             }
         }

@@ -20,7 +20,7 @@ CREATE OR REPLACE TABLE day_clicks AS
     WHERE ${in_range};
 
 -- Every gathered attempt of one range of ids, with the click that it is or repeats.
-CREATE OR REPLACE TABLE tries AS
+CREATE OR REPLACE VIEW tries AS
     SELECT * EXCLUDE (day), position = click_position AS is_click
     FROM (SELECT *, stamp_ms // day_ms() AS day FROM attempt_history WHERE ${in_range}) JOIN day_clicks USING (click_id, day);
 

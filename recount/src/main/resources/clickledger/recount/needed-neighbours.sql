@@ -11,7 +11,7 @@ needs (first_ms, last_ms) AS (
     FROM (
         FROM verdict_history
         WHERE is_void AND version > 1
-            AND event_time_ms BETWEEN stamp_ms - reach_ms() - horizon_ms() AND stamp_ms + lead_ms() + horizon_ms()) v
+            AND event_time_ms BETWEEN stamp_ms - reach_ms() - 2 * horizon_ms() AND stamp_ms + lead_ms() + horizon_ms()) v
     ANTI JOIN firsts c ON v.click_id = c.click_id AND v.event_time_ms = c.event_time_ms AND c.position < v.position
         AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id))
 SELECT min(first_ms), max(last_ms) FROM needs GROUP BY first_ms // 3600000

@@ -5,6 +5,12 @@ CREATE MACRO lead_ms() AS 300000::BIGINT;
 CREATE MACRO horizon_ms() AS day_ms() + lead_ms();
 CREATE MACRO reach_ms() AS 60 * day_ms();
 
+-- How long a verdict's key is held, as a verdict of this version of the rules sees it.
+CREATE MACRO memory_ms(version) AS if(version = 1, reach_ms(), reach_ms() + 2 * day_ms());
+
+CREATE MACRO may_name(void_ms, void_advertiser_id, click_event_time_ms, click_advertiser_id) AS
+    click_event_time_ms >= void_ms - reach_ms() AND coalesce(void_advertiser_id = click_advertiser_id, true);
+
 CREATE MACRO is_valid(stamp_ms, event_time_ms) AS
     event_time_ms BETWEEN stamp_ms - day_ms() AND stamp_ms + lead_ms();
 

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /** The rules of docs/counting.md in the plainest form: one row at a time, forgetting nothing. */
 final class Model {
@@ -26,6 +28,7 @@ final class Model {
 
     private static final class Click {
         final Attempt attempt;
+        final List<Long> eventTimesMs = new ArrayList<>();
         int voids;
 
         Click(Attempt attempt) {
@@ -33,7 +36,7 @@ final class Model {
         }
     }
 
-    /** A verdict that is no duplicate. */
+    /** A verdict that is neither a duplicate nor rejected. */
     private static final class Open {
         final Verdict verdict;
         boolean waiting;
@@ -49,9 +52,11 @@ final class Model {
     private final Map<String, Long> lastValidMs = new HashMap<>();
     private final Map<List<Object>, Long> lastVerdictMs = new HashMap<>();
     private final Map<String, List<Click>> clicks = new HashMap<>();
-    private final List<Open> verdicts = new ArrayList<>();
+    private final Map<String, List<Open>> verdicts = new HashMap<>();
     private final Map<LocalDate, Map<Window, Sums>> billed = new HashMap<>();
     private final Map<LocalDate, Counts> counts = new HashMap<>();
+
+    private int ties;
 
     Model(List<Row> log, ZoneId zone, long graceMs) {
         this.zone = zone;
@@ -62,7 +67,7 @@ final class Model {
                 case Verdict verdict -> verdict(verdict);
             }
         }
-        for (Open open : verdicts) {
+        for (Open open : verdicts.values().stream().flatMap(List::stream).toList()) {
             if (open.waiting) {
                 counts.merge(period(open.verdict.stampMs() + DAY_MS), new Counts(0, 0, 0, 1), Counts::plus);
             }
@@ -73,6 +78,11 @@ final class Model {
         Map<Window, Sums> windows = new HashMap<>(billed.getOrDefault(period, Map.of()));
         windows.values().removeIf(new Sums(0, 0, 0)::equals);
         return windows;
+    }
+
+    /** How many voids were rejected for being as near to one click as to another. */
+    int ties() {
+        return ties;
     }
 
     Counts counts(LocalDate period) {
@@ -93,60 +103,104 @@ final class Model {
                             || first.adId() != attempt.adId()
                             || first.costMicros() != attempt.costMicros());
             counts.merge(billingPeriod(attempt, stampMs), new Counts(0, 1, conflict ? 1 : 0, 0), Counts::plus);
-            return;
+        } else {
+            known.add(new Click(attempt));
+            bill(attempt, stampMs, 1, 0);
         }
-        Click click = new Click(attempt);
-        known.add(click);
-        bill(attempt, stampMs, 1, 0);
-        for (Open open : verdicts) {
-            if (open.waiting
-                    && open.verdict.isVoid()
-                    && open.verdict.clickId().equals(attempt.clickId())
-                    && within(open.verdict.stampMs(), DAY_MS, stampMs)) {
+        Click click = known.getLast();
+        click.eventTimesMs.add(attempt.eventTimeMs());
+        for (Open open : verdictsOn(attempt.clickId())) {
+            if (open.waiting && open.verdict.isVoid() && takes(open.verdict, attempt, click)) {
                 attach(open, click, stampMs);
             }
         }
+    }
+
+    private static boolean takes(Verdict waiting, Attempt attempt, Click click) {
+        boolean isNear =
+                waiting.eventTimeMs() == null || Math.abs(waiting.eventTimeMs() - attempt.eventTimeMs()) <= HORIZON_MS;
+        return within(waiting.stampMs(), DAY_MS, attempt.stampMs())
+                && (waiting.version() == 1 ? click.eventTimesMs.size() == 1 : isNear && mayName(waiting, click));
     }
 
     private void verdict(Verdict verdict) {
         long stampMs = verdict.stampMs();
-        List<Open> opposite = verdicts.stream()
-                .filter(open -> open.verdict.isVoid() != verdict.isVoid()
-                        && open.verdict.clickId().equals(verdict.clickId())
-                        && open.verdict.verdictId().equals(verdict.verdictId())
-                        && within(open.verdict.stampMs(), REACH_MS, stampMs))
+        long memoryMs = verdict.version() == 1 ? REACH_MS : REACH_MS + 2 * DAY_MS;
+        List<Open> opposite = withKey(verdict, !verdict.isVoid()).stream()
+                .filter(open -> within(open.verdict.stampMs(), REACH_MS, stampMs))
                 .toList();
-        for (Open open : opposite) {
-            open.waiting &= !within(open.verdict.stampMs(), DAY_MS, stampMs);
+        if (verdict.isVoid()) {
+            withKey(verdict, false).forEach(open -> open.waiting &= !within(open.verdict.stampMs(), DAY_MS, stampMs));
         }
-        if (within(lastVerdictMs.put(key(verdict, verdict.isVoid()), stampMs), REACH_MS, stampMs)) {
+        if (within(lastVerdictMs.get(key(verdict, verdict.isVoid())), memoryMs, stampMs)) {
+            Verdict first = withKey(verdict, verdict.isVoid()).getLast().verdict;
+            boolean same = Objects.equals(first.eventTimeMs(), verdict.eventTimeMs())
+                    && Objects.equals(first.advertiserId(), verdict.advertiserId());
+            if (same || !verdict.isVoid() || verdict.version() == 1) {
+                lastVerdictMs.put(key(verdict, verdict.isVoid()), stampMs);
+            }
             return;
         }
         Open open = new Open(verdict);
-        verdicts.add(open);
         if (!verdict.isVoid()) {
             open.waiting = opposite.isEmpty();
-            opposite.forEach(withdrawn -> detach(withdrawn, stampMs));
-        } else if (!within(lastVerdictMs.get(key(verdict, false)), REACH_MS, stampMs)) {
-            Click click = find(verdict);
-            open.waiting = click == null;
-            if (click != null) {
-                attach(open, click, stampMs);
+            for (Open withdrawn : opposite) {
+                withdrawn.waiting &= !within(withdrawn.verdict.stampMs(), DAY_MS, stampMs);
+                detach(withdrawn, stampMs);
             }
+        } else if (!within(lastVerdictMs.get(key(verdict, false)), memoryMs, stampMs)) {
+            List<Click> named = find(verdict);
+            if (named.size() > 1) {
+                ties++;
+                return;
+            }
+            open.waiting = named.isEmpty();
+            named.forEach(click -> attach(open, click, stampMs));
         }
+        lastVerdictMs.put(key(verdict, verdict.isVoid()), stampMs);
+        verdictsOn(verdict.clickId()).add(open);
     }
 
-    private Click find(Verdict verdict) {
-        List<Click> reachable = clicks.getOrDefault(verdict.clickId(), List.of()).stream()
-                .filter(click -> within(click.attempt.eventTimeMs(), REACH_MS, verdict.stampMs()))
-                .toList();
-        for (Click click : reachable) {
-            if (verdict.eventTimeMs() != null && verdict.eventTimeMs() == click.attempt.eventTimeMs()) {
-                return click;
+    private List<Click> find(Verdict verdict) {
+        List<Click> all = clicks.getOrDefault(verdict.clickId(), List.of());
+        List<Click> allowed =
+                all.stream().filter(click -> mayName(verdict, click)).toList();
+        Long timeMs = verdict.eventTimeMs();
+        for (Click click : allowed) {
+            if (timeMs != null && timeMs == click.attempt.eventTimeMs()) {
+                return List.of(click);
             }
         }
-        boolean live = within(lastValidMs.get(verdict.clickId()), HORIZON_MS, verdict.stampMs());
-        return live && !reachable.isEmpty() ? reachable.getLast() : null;
+        if (timeMs == null || verdict.version() == 1) {
+            boolean live = within(lastValidMs.get(verdict.clickId()), HORIZON_MS, verdict.stampMs());
+            return live && allowed.contains(all.getLast()) ? List.of(all.getLast()) : List.of();
+        }
+        TreeMap<Long, List<Click>> byDistance = new TreeMap<>();
+        for (Click click : allowed) {
+            long distanceMs = click.eventTimesMs.stream()
+                    .mapToLong(eventTimeMs -> Math.abs(eventTimeMs - timeMs))
+                    .min()
+                    .orElseThrow();
+            if (distanceMs <= HORIZON_MS) {
+                byDistance.computeIfAbsent(distanceMs, _ -> new ArrayList<>()).add(click);
+            }
+        }
+        return byDistance.isEmpty() ? List.of() : byDistance.firstEntry().getValue();
+    }
+
+    private static boolean mayName(Verdict verdict, Click click) {
+        return within(click.attempt.eventTimeMs(), REACH_MS, verdict.stampMs())
+                && (verdict.advertiserId() == null || verdict.advertiserId() == click.attempt.advertiserId());
+    }
+
+    private List<Open> withKey(Verdict verdict, boolean isVoid) {
+        return verdictsOn(verdict.clickId()).stream()
+                .filter(open -> key(open.verdict, open.verdict.isVoid()).equals(key(verdict, isVoid)))
+                .toList();
+    }
+
+    private List<Open> verdictsOn(String clickId) {
+        return verdicts.computeIfAbsent(clickId, _ -> new ArrayList<>());
     }
 
     private void attach(Open open, Click click, long stampMs) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,9 +46,11 @@ class RecountPropertyTest {
         HORIZON_MS,
         3 * DAY_MS,
         REACH_MS - DAY_MS,
-        REACH_MS
+        REACH_MS,
+        REACH_MS + 2 * DAY_MS
     };
     private static final long[] AGES_MS = {0, 0, 0, 1000, 3_600_000, DAY_MS / 2, DAY_MS, -LEAD_MS};
+    private static final long[] ERRORS_MS = {0, 0, 0, 1000, -1000, HORIZON_MS, -HORIZON_MS};
     private static final long[] ADVERTISERS = {1, 2, Long.MAX_VALUE};
 
     @TempDir
@@ -78,6 +81,8 @@ class RecountPropertyTest {
 
         // With no disk it takes several passes, and finds the corrections again for each query.
         long spillBytes = seed % 3 == 0 ? 0 : 256 << 20;
+        assertThat(!many || model.ties() > 0).as("the log has ties").isTrue();
+
         Limits limits = new Limits(1, 256 << 20, spillBytes, many ? 1_500_000 - seed % 3 * 500_000 : 50_000);
         try (PeriodRecount recount =
                 new PeriodRecount(borders, TestArchive.ONLY_SHARD, folder::resolve, limits, folder)) {
@@ -152,20 +157,21 @@ class RecountPropertyTest {
     /** The rows of one id, moved in time so that a late one of them lies on a border of the period. */
     private List<Row> story(String clickId, PeriodBorders borders) {
         long[] stampsMs = new long[1 + random.nextInt(8)];
+        // Some start with two clicks that are close enough for a void to fall between them.
+        boolean reused = random.nextInt(8) == 0;
         for (int i = 1; i < stampsMs.length; i++) {
             long sinceMs = stampsMs[random.nextInt(3) == 0 ? random.nextInt(i) : i - 1];
-            stampsMs[i] = Math.max(stampsMs[i - 1], sinceMs + near(GAPS_MS));
+            stampsMs[i] = Math.max(stampsMs[i - 1], sinceMs + (reused && i == 1 ? HORIZON_MS + 2 : near(GAPS_MS)));
         }
         long shiftMs = anchor(borders) - stampsMs[Math.max(0, stampsMs.length - 1 - random.nextInt(2))];
         List<Row> rows = new ArrayList<>();
         List<Long> eventTimesMs = new ArrayList<>();
+        int oldRows = random.nextInt(3) == 0 ? random.nextInt(stampsMs.length + 1) : 0;
         for (long relativeMs : stampsMs) {
             long stampMs = relativeMs + shiftMs;
             Long knownMs = eventTimesMs.isEmpty() ? null : eventTimesMs.get(random.nextInt(eventTimesMs.size()));
-            if (random.nextInt(rows.isEmpty() ? 4 : 2) == 0) {
-                Long eventTimeMs = random.nextInt(3) == 0 ? null : knownMs;
-                rows.add(
-                        new Row.Verdict(stampMs, clickId, "v" + random.nextInt(2), random.nextInt(3) > 0, eventTimeMs));
+            if (!(reused && rows.size() < 2) && random.nextInt(rows.isEmpty() ? 4 : 2) == 0) {
+                rows.add(verdict(stampMs, clickId, rows, eventTimesMs, rows.size() < oldRows ? 1 : Rules.VERSION));
             } else {
                 long eventTimeMs = knownMs != null && random.nextInt(4) == 0 ? knownMs : stampMs - near(AGES_MS);
                 eventTimesMs.add(eventTimeMs);
@@ -179,6 +185,28 @@ class RecountPropertyTest {
             }
         }
         return rows;
+    }
+
+    /** Often with the content of an earlier verdict, or with a time beside an attempt's or halfway between two. */
+    private Row verdict(long stampMs, String clickId, List<Row> earlier, List<Long> eventTimesMs, int version) {
+        LongSupplier knownMs =
+                () -> eventTimesMs.isEmpty() ? stampMs : eventTimesMs.get(random.nextInt(eventTimesMs.size()));
+        Long eventTimeMs = switch (random.nextInt(5)) {
+            case 0 -> null;
+            case 1 ->
+                eventTimesMs.size() < 2
+                        ? knownMs.getAsLong()
+                        : (eventTimesMs.getLast() + eventTimesMs.get(eventTimesMs.size() - 2)) / 2;
+            case 2 -> knownMs.getAsLong();
+            default -> knownMs.getAsLong() + near(ERRORS_MS);
+        };
+        Long advertiserId = version > 1 && random.nextInt(4) == 0 ? ADVERTISERS[random.nextInt(2)] : null;
+        if (!earlier.isEmpty() && earlier.get(random.nextInt(earlier.size())) instanceof Row.Verdict repeated) {
+            eventTimeMs = repeated.eventTimeMs();
+            advertiserId = random.nextInt(4) == 0 ? advertiserId : repeated.advertiserId();
+        }
+        return new Row.Verdict(
+                stampMs, clickId, "v" + random.nextInt(2), random.nextInt(3) > 0, eventTimeMs, advertiserId, version);
     }
 
     private long anchor(PeriodBorders borders) {

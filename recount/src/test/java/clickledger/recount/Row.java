@@ -9,5 +9,17 @@ sealed interface Row {
     record Attempt(long stampMs, String clickId, long advertiserId, long adId, long eventTimeMs, long costMicros)
             implements Row {}
 
-    record Verdict(long stampMs, String clickId, String verdictId, boolean isVoid, Long eventTimeMs) implements Row {}
+    record Verdict(
+            long stampMs,
+            String clickId,
+            String verdictId,
+            boolean isVoid,
+            Long eventTimeMs,
+            Long advertiserId,
+            int version)
+            implements Row {
+        Verdict(long stampMs, String clickId, String verdictId, boolean isVoid, Long eventTimeMs) {
+            this(stampMs, clickId, verdictId, isVoid, eventTimeMs, null, Rules.VERSION);
+        }
+    }
 }

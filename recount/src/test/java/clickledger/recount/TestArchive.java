@@ -21,9 +21,12 @@ final class TestArchive {
                 end = Math.min(log.size(), first + segmentRows.getAsInt());
                 List<String> attempts = new ArrayList<>();
                 List<String> verdicts = new ArrayList<>();
+                // The release that had the first rules wrote fewer columns.
+                boolean isOld = log.subList(first, end).stream()
+                        .noneMatch(row -> row instanceof Row.Verdict verdict && verdict.version() > 1);
                 for (int position = first; position < end; position++) {
                     Row row = log.get(position);
-                    (row instanceof Row.Attempt ? attempts : verdicts).add(values(position, row));
+                    (row instanceof Row.Attempt ? attempts : verdicts).add(values(position, row, isOld));
                 }
                 int number = segments.size();
                 segments.add(new SegmentFiles(
@@ -40,20 +43,21 @@ final class TestArchive {
                         file(
                                 database,
                                 folder.resolve("verdicts-" + number + ".parquet"),
-                                "verdict_id, action, event_time_ms",
+                                "verdict_id, action, event_time_ms" + (isOld ? "" : ", advertiser_id, rules_version"),
                                 verdicts)));
             }
         }
         return segments;
     }
 
-    private static String values(long position, Row row) {
+    private static String values(long position, Row row, boolean isOld) {
         String rest = switch (row) {
             case Row.Attempt a ->
                 "%d::BIGINT, %d::BIGINT, %d::BIGINT, %d::BIGINT"
                         .formatted(a.advertiserId(), a.adId(), a.eventTimeMs(), a.costMicros());
             case Row.Verdict v ->
-                "'%s', '%s', %d::BIGINT".formatted(v.verdictId(), v.isVoid() ? "void" : "retract", v.eventTimeMs());
+                "'%s', '%s', %d::BIGINT".formatted(v.verdictId(), v.isVoid() ? "void" : "retract", v.eventTimeMs())
+                        + (isOld ? "" : ", %d::BIGINT, %d::BIGINT".formatted(v.advertiserId(), v.version()));
         };
         return "(%d::BIGINT, %d::BIGINT, '%s', %s)".formatted(position, row.stampMs(), row.clickId(), rest);
     }

@@ -31,6 +31,7 @@ export function voidCard(click) {
         reason,
         public_reason: public_reason || null,
         event_time: click.event_time,
+        advertiser_id: click.advertiser_id,
       });
     }),
   );
@@ -45,7 +46,7 @@ export function retractButton(story, { verdict_id, click_id, status }) {
   const isRetracted = story.verdicts.some((other) => other.verdict_id === verdict_id && other.action === "retract");
   return (
     !isRetracted &&
-    status !== "duplicate" &&
+    (status === "accepted" || status === "pending") &&
     action("Retract", async () => {
       if (!(await confirmed("Retract the void", "The click is charged again, unless another void stands."))) return;
       await give({ verdict_id, click_id, action: "retract" });

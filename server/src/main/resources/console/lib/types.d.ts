@@ -142,12 +142,14 @@ declare namespace Api {
   interface Verdict {
     received_at: string;
     status: string;
+    code: string | null;
     verdict_id: string;
     click_id: string;
     action: "void" | "retract";
     reason: string | null;
     public_reason: string | null;
     event_time: string | null;
+    advertiser_id: string | null;
     author: string;
   }
   interface Story {
@@ -155,6 +157,7 @@ declare namespace Api {
     attempts: Attempt[];
     verdicts: Verdict[];
     void: boolean;
+    event_time: string | null;
     window_start: string | null;
     billing_period: string | null;
     late: boolean | null;

@@ -93,7 +93,16 @@ final class Writers {
     }
 
     private Verdict numbered(Verdict of) {
-        return new Verdict(of.verdictId(), of.clickId(), of.action(), "#" + sent.size(), of.eventTimeMs(), of.author());
+        return new Verdict(
+                of.verdictId(),
+                of.clickId(),
+                of.action(),
+                "#" + sent.size(),
+                of.eventTimeMs(),
+                of.author(),
+                of.advertiserId(),
+                of.publicReason(),
+                of.rulesVersion());
     }
 
     private <T> Map<ShardId, List<T>> byShard(List<T> items, Function<T, String> clickId) {

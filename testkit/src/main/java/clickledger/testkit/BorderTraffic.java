@@ -2,11 +2,13 @@ package clickledger.testkit;
 
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static clickledger.testkit.CountingModel.HORIZON_MS;
+import static clickledger.testkit.CountingModel.KEY_MS;
 import static clickledger.testkit.CountingModel.MINUTE_MS;
 import static clickledger.testkit.CountingModel.REACH_MS;
 
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,13 +18,17 @@ import java.util.stream.IntStream;
 
 /** Seeded attempts, verdicts and clock steps on a few ids, which land on the rules' borders or 1 ms beside them. */
 public final class BorderTraffic {
-    private static final long[] LIMITS_MS = {DAY_MS, DAY_MS, HORIZON_MS, HORIZON_MS, DAY_MS - 60 * MINUTE_MS, REACH_MS};
+    private static final long[] LIMITS_MS = {
+        DAY_MS, DAY_MS, HORIZON_MS, HORIZON_MS, DAY_MS - 60 * MINUTE_MS, REACH_MS, KEY_MS
+    };
+    private static final long[] ERRORS_MS = {0, 0, 0, 0, 1000, -1000, 60 * MINUTE_MS, HORIZON_MS, -HORIZON_MS};
     private static final long[] COSTS_MICROS = {0, 1, 250_000, 1_000_000_000_000L};
 
     private final Random random;
     private final BillingCalendar calendar;
     private final List<String> clickIds;
     private final List<Attempt> sent = new ArrayList<>();
+    private final List<Verdict> given = new ArrayList<>();
 
     /** The stamps and event times so far, from which the next borders are measured. */
     private final List<Long> marksMs = new ArrayList<>();
@@ -71,16 +77,41 @@ public final class BorderTraffic {
     }
 
     public Verdict verdict() {
+        return verdict(ClickRules.VERSION);
+    }
+
+    /** Some repeat or retract an earlier one. A time is an attempt's, beside it, or halfway to the id's next attempt. */
+    public Verdict verdict(int rulesVersion) {
+        Verdict.Action action = random.nextInt(4) == 0 ? Verdict.Action.RETRACT : Verdict.Action.VOID;
+        String verdictId = "v" + random.nextInt(12);
         String clickId = pick(clickIds);
         Long eventTimeMs = null;
-        if (!sent.isEmpty() && random.nextBoolean()) {
-            Attempt named = pick(sent);
+        Long advertiserId = rulesVersion > 1 && random.nextInt(4) == 0 ? Long.valueOf(1 + random.nextInt(4)) : null;
+        if (!given.isEmpty() && random.nextInt(action == Verdict.Action.VOID ? 4 : 2) == 0) {
+            Verdict earlier = pick(given);
+            verdictId = earlier.verdictId();
+            clickId = earlier.clickId();
+            eventTimeMs = earlier.eventTimeMs();
+            advertiserId = random.nextInt(4) == 0 ? advertiserId : earlier.advertiserId();
+        } else if (!sent.isEmpty() && random.nextInt(3) > 0) {
+            int place = sent.size() - 1 - random.nextInt(random.nextBoolean() ? sent.size() : Math.min(8, sent.size()));
+            Attempt named = sent.get(place);
+            Attempt next = sent.stream()
+                    .skip(place + 1L)
+                    .filter(later -> later.clickId().equals(named.clickId()))
+                    .findFirst()
+                    .orElse(named);
+            long timeMs = random.nextInt(4) == 0
+                    ? (named.eventTimeMs() + next.eventTimeMs()) / 2
+                    : named.eventTimeMs() + ERRORS_MS[random.nextInt(ERRORS_MS.length)];
             clickId = named.clickId();
-            eventTimeMs = named.eventTimeMs() + (random.nextInt(8) == 0 ? 1 : 0);
+            eventTimeMs = random.nextInt(4) == 0 ? beside(timeMs) : timeMs;
         }
-        Verdict.Action action = random.nextInt(3) == 0 ? Verdict.Action.RETRACT : Verdict.Action.VOID;
         String reason = random.nextBoolean() ? null : "click farm \u2116" + random.nextInt(3);
-        return new Verdict("v" + random.nextInt(4), clickId, action, reason, eventTimeMs, "analyst");
+        String publicReason = rulesVersion > 1 && random.nextBoolean() ? "invalid traffic" : null;
+        given.add(new Verdict(
+                verdictId, clickId, action, reason, eventTimeMs, "analyst", advertiserId, publicReason, rulesVersion));
+        return given.getLast();
     }
 
     /** The nearest of a few, or else one jump of 60 days would skip most borders. */

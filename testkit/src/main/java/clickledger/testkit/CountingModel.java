@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class CountingModel {
     public static final long DAY_MS = 24 * 60 * MINUTE_MS;
     public static final long HORIZON_MS = DAY_MS + 5 * MINUTE_MS;
     public static final long REACH_MS = 60 * DAY_MS;
+    public static final long KEY_MS = 62 * DAY_MS;
 
     /** What happened to a click. */
     public enum Kind {
@@ -33,12 +35,14 @@ public final class CountingModel {
     /** A click, a click turning void, or a void click being reinstated. */
     public record Change(Attempt click, Kind kind, long stampMs, long windowStartMs, int billingPeriod) {}
 
-    private record SeenAttempt(Attempt attempt, long stampMs, ItemStatus status) {}
+    /** A valid attempt, and the click that it is or repeats. */
+    private record SeenAttempt(Attempt attempt, long stampMs, Attempt click) {}
 
+    /** A verdict that was not rejected. */
     private static final class SeenVerdict {
         final Verdict verdict;
         final long stampMs;
-        ItemStatus status = ItemStatus.ACCEPTED;
+        boolean duplicate;
         boolean retracted;
 
         @Nullable
@@ -54,10 +58,16 @@ public final class CountingModel {
         }
 
         boolean isWaitingVoid() {
-            return verdict.action() == Verdict.Action.VOID
-                    && status == ItemStatus.PENDING
-                    && click == null
-                    && !retracted;
+            return verdict.action() == Verdict.Action.VOID && !duplicate && click == null && !retracted;
+        }
+
+        boolean mayName(Attempt candidate) {
+            return stampMs - candidate.eventTimeMs() <= REACH_MS
+                    && (verdict.advertiserId() == null || verdict.advertiserId() == candidate.advertiserId());
+        }
+
+        long distanceMs(Attempt attempt) {
+            return verdict.eventTimeMs() == null ? 0 : Math.abs(verdict.eventTimeMs() - attempt.eventTimeMs());
         }
     }
 
@@ -71,40 +81,43 @@ public final class CountingModel {
     }
 
     public ItemStatus add(Attempt attempt, long stampMs) {
-        ItemStatus status = ItemStatus.ACCEPTED;
         if (stampMs - attempt.eventTimeMs() > DAY_MS) {
-            status = ItemStatus.TOO_OLD;
-        } else if (attempt.eventTimeMs() - stampMs > 5 * MINUTE_MS) {
-            status = ItemStatus.IN_FUTURE;
-        } else if (inHorizon(attempt.clickId(), stampMs)) {
-            status = ItemStatus.DUPLICATE;
+            return ItemStatus.TOO_OLD;
         }
-        attemptsOf(attempt.clickId()).add(new SeenAttempt(attempt, stampMs, status));
-        if (status == ItemStatus.ACCEPTED) {
+        if (attempt.eventTimeMs() - stampMs > 5 * MINUTE_MS) {
+            return ItemStatus.IN_FUTURE;
+        }
+        Optional<Attempt> repeated = clickInHorizon(attempt.clickId(), stampMs);
+        Attempt click = repeated.orElse(attempt);
+        attemptsOf(attempt.clickId()).add(new SeenAttempt(attempt, stampMs, click));
+        if (repeated.isEmpty()) {
             long windowEndMs = windowStartMs(attempt) + MINUTE_MS;
             change(attempt, stampMs - windowEndMs > MINUTE_MS ? Kind.LATE : Kind.ON_TIME, stampMs);
-            for (SeenVerdict seen : verdictsOf(attempt.clickId())) {
-                if (seen.isWaitingVoid() && stampMs - seen.stampMs <= DAY_MS) {
-                    putOn(seen, attempt, stampMs);
-                }
+        }
+        for (SeenVerdict seen : verdictsOf(attempt.clickId())) {
+            boolean names = seen.verdict.rulesVersion() == 1
+                    ? repeated.isEmpty()
+                    : seen.mayName(click) && seen.distanceMs(attempt) <= HORIZON_MS;
+            if (names && seen.isWaitingVoid() && stampMs - seen.stampMs <= DAY_MS) {
+                putOn(seen, click, stampMs);
             }
         }
-        return status;
+        return repeated.isEmpty() ? ItemStatus.ACCEPTED : ItemStatus.DUPLICATE;
     }
 
     public ItemStatus add(Verdict verdict, long stampMs) {
         SeenVerdict seen = new SeenVerdict(verdict, stampMs);
-        boolean duplicate = !earlier(verdict, verdict.action(), stampMs).isEmpty();
-        verdictsOf(verdict.clickId()).add(seen);
-        if (duplicate) {
-            seen.status = ItemStatus.DUPLICATE;
-        } else if (verdict.action() == Verdict.Action.RETRACT) {
-            retract(seen);
-        } else if (earlier(verdict, Verdict.Action.RETRACT, stampMs).isEmpty()) {
-            findClick(verdict, stampMs)
-                    .ifPresentOrElse(click -> putOn(seen, click, stampMs), () -> seen.status = ItemStatus.PENDING);
+        long memoryMs = verdict.rulesVersion() == 1 ? REACH_MS : KEY_MS;
+        seen.duplicate = !earlier(verdict, verdict.action(), stampMs - memoryMs).isEmpty();
+        ItemStatus status = verdict.action() == Verdict.Action.RETRACT
+                ? retract(seen)
+                : seen.duplicate ? repeat(seen) : give(seen, memoryMs);
+        if (status != ItemStatus.OTHER_TIME
+                && status != ItemStatus.OTHER_ADVERTISER
+                && status != ItemStatus.AMBIGUOUS) {
+            verdictsOf(verdict.clickId()).add(seen);
         }
-        return seen.status;
+        return status;
     }
 
     /** Every change so far, in order. */
@@ -116,31 +129,78 @@ public final class CountingModel {
         return verdictsOf(click.clickId()).stream().anyMatch(seen -> click.equals(seen.click) && !seen.retracted);
     }
 
-    private void retract(SeenVerdict retraction) {
-        retraction.status = ItemStatus.PENDING;
-        for (SeenVerdict seen : earlier(retraction.verdict, Verdict.Action.VOID, retraction.stampMs)) {
-            if (seen.status != ItemStatus.DUPLICATE) {
-                retraction.status = ItemStatus.ACCEPTED;
-                Attempt click = seen.click;
-                boolean wasVoid = click != null && isVoid(click);
-                seen.retracted = true;
-                if (click != null && wasVoid && !isVoid(click)) {
-                    change(click, Kind.REINSTATE, retraction.stampMs);
-                }
-            }
+    private ItemStatus retract(SeenVerdict retraction) {
+        Optional<SeenVerdict> first = firstVoid(retraction.verdict);
+        if (retraction.duplicate) {
+            boolean withdrew = first.filter(seen -> seen.retracted).isPresent()
+                    && !earlier(retraction.verdict, Verdict.Action.VOID, retraction.stampMs - KEY_MS)
+                            .isEmpty();
+            return withdrew || retraction.verdict.rulesVersion() == 1 ? ItemStatus.DUPLICATE : ItemStatus.UNMATCHED;
         }
+        if (first.isEmpty() || retraction.stampMs - first.get().stampMs > REACH_MS) {
+            return ItemStatus.PENDING;
+        }
+        Attempt click = first.get().click;
+        boolean wasVoid = click != null && isVoid(click);
+        first.get().retracted = true;
+        if (click != null && wasVoid && !isVoid(click)) {
+            change(click, Kind.REINSTATE, retraction.stampMs);
+        }
+        return ItemStatus.ACCEPTED;
     }
 
-    private Optional<Attempt> findClick(Verdict verdict, long stampMs) {
-        List<Attempt> clicks = attemptsOf(verdict.clickId()).stream()
-                .filter(seen -> seen.status() == ItemStatus.ACCEPTED)
-                .map(SeenAttempt::attempt)
-                .filter(click -> stampMs - click.eventTimeMs() <= REACH_MS)
+    private ItemStatus repeat(SeenVerdict again) {
+        SeenVerdict first = firstVoid(again.verdict).orElseThrow();
+        if (again.verdict.rulesVersion() == 1) {
+            return ItemStatus.DUPLICATE;
+        }
+        if (!Objects.equals(first.verdict.eventTimeMs(), again.verdict.eventTimeMs())) {
+            return ItemStatus.OTHER_TIME;
+        }
+        if (!Objects.equals(first.verdict.advertiserId(), again.verdict.advertiserId())) {
+            return ItemStatus.OTHER_ADVERTISER;
+        }
+        return first.retracted
+                ? ItemStatus.RETRACTED
+                : first.click == null ? ItemStatus.UNMATCHED : ItemStatus.DUPLICATE;
+    }
+
+    private ItemStatus give(SeenVerdict seen, long memoryMs) {
+        if (!earlier(seen.verdict, Verdict.Action.RETRACT, seen.stampMs - memoryMs)
+                .isEmpty()) {
+            seen.retracted = true;
+            return seen.verdict.rulesVersion() == 1 ? ItemStatus.ACCEPTED : ItemStatus.RETRACTED;
+        }
+        List<Attempt> named = findClicks(seen);
+        if (named.size() != 1) {
+            return named.isEmpty() ? ItemStatus.PENDING : ItemStatus.AMBIGUOUS;
+        }
+        putOn(seen, named.getFirst(), seen.stampMs);
+        return ItemStatus.ACCEPTED;
+    }
+
+    private List<Attempt> findClicks(SeenVerdict seen) {
+        Verdict verdict = seen.verdict;
+        List<SeenAttempt> allowed = attemptsOf(verdict.clickId()).stream()
+                .filter(attempt -> seen.mayName(attempt.click()))
                 .toList();
-        return clicks.stream()
-                .filter(click -> Long.valueOf(click.eventTimeMs()).equals(verdict.eventTimeMs()))
-                .findFirst()
-                .or(() -> clicks.reversed().stream().findFirst().filter(_ -> inHorizon(verdict.clickId(), stampMs)));
+        for (SeenAttempt attempt : allowed) {
+            if (Long.valueOf(attempt.click().eventTimeMs()).equals(verdict.eventTimeMs())) {
+                return List.of(attempt.click());
+            }
+        }
+        if (verdict.eventTimeMs() == null || verdict.rulesVersion() == 1) {
+            return clickInHorizon(verdict.clickId(), seen.stampMs).filter(seen::mayName).stream()
+                    .toList();
+        }
+        long nearestMs = allowed.stream()
+                .mapToLong(attempt -> seen.distanceMs(attempt.attempt()))
+                .reduce(HORIZON_MS, Math::min);
+        return allowed.stream()
+                .filter(attempt -> seen.distanceMs(attempt.attempt()) == nearestMs)
+                .map(SeenAttempt::click)
+                .distinct()
+                .toList();
     }
 
     private void putOn(SeenVerdict seen, Attempt click, long stampMs) {
@@ -150,15 +210,23 @@ public final class CountingModel {
         seen.click = click;
     }
 
-    private boolean inHorizon(String clickId, long stampMs) {
+    private Optional<Attempt> clickInHorizon(String clickId, long stampMs) {
         return attemptsOf(clickId).stream()
-                .filter(seen -> seen.status() == ItemStatus.ACCEPTED || seen.status() == ItemStatus.DUPLICATE)
-                .anyMatch(seen -> stampMs - seen.stampMs() <= HORIZON_MS);
+                .filter(seen -> stampMs - seen.stampMs() <= HORIZON_MS)
+                .map(SeenAttempt::click)
+                .findAny();
     }
 
-    private List<SeenVerdict> earlier(Verdict verdict, Verdict.Action action, long stampMs) {
+    /** The latest void with the verdict's key that was no duplicate. */
+    private Optional<SeenVerdict> firstVoid(Verdict verdict) {
+        return earlier(verdict, Verdict.Action.VOID, Long.MIN_VALUE).reversed().stream()
+                .filter(seen -> !seen.duplicate)
+                .findFirst();
+    }
+
+    private List<SeenVerdict> earlier(Verdict verdict, Verdict.Action action, long sinceMs) {
         return verdictsOf(verdict.clickId()).stream()
-                .filter(seen -> seen.is(action, verdict.verdictId(), stampMs - REACH_MS))
+                .filter(seen -> seen.is(action, verdict.verdictId(), sinceMs))
                 .toList();
     }
 

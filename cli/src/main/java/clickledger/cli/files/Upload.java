@@ -27,6 +27,9 @@ final class Upload<T> {
 
         List<String> optionalColumns();
 
+        /** Called before the first row, unless this is a dry run. */
+        default void start(ClickLedgerClient client) throws IOException {}
+
         T item(InputRow row, Path file);
 
         CompletableFuture<Outcome> submit(ClickLedgerClient client, T item);
@@ -58,10 +61,13 @@ final class Upload<T> {
         this.output = output;
     }
 
-    /** Fails, after sending all that it can, unless every row is stored. */
+    /** Fails, after sending all that it can, unless every row is stored and has had its effect. */
     void run(List<Path> files, ClusterOptions cluster) throws IOException {
         try (ClickLedgerClient client =
                 options.isDryRun() ? null : cluster.client().open()) {
+            if (client != null) {
+                kind.start(client);
+            }
             for (Path file : files) {
                 send(file, client);
             }
@@ -81,6 +87,9 @@ final class Upload<T> {
         if (summary.bad() + summary.unconfirmed() > 0) {
             throw new IOException(summary.bad() + " of " + rows + " rows are bad and " + summary.unconfirmed()
                     + " unconfirmed; it is safe to send the whole file again");
+        }
+        if (summary.pending() > 0) {
+            throw new IOException(summary.pending() + " of " + rows + " rows have had no effect so far");
         }
     }
 
@@ -135,7 +144,7 @@ final class Upload<T> {
             Sent sent = unsettled.removeFirst();
             Outcome outcome = sent.outcome().join();
             counts.merge(outcome.status(), 1L, Long::sum);
-            if (!outcome.confirmed()) {
+            if (!outcome.confirmed() || outcome.status() == Outcome.Status.PENDING) {
                 String problem = outcome.detail() == null ? String.valueOf(outcome.code()) : outcome.detail();
                 output.progress("%s:%d: %s", sent.file(), sent.line(), problem.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
             }
@@ -156,10 +165,7 @@ final class Upload<T> {
                 "%,d rows: %,d accepted, %,d duplicate, %,d bad, %,d unconfirmed",
                 summary.rows(), summary.accepted(), summary.duplicate(), summary.bad(), summary.unconfirmed());
         if (summary.pending() > 0) {
-            output.line(
-                    "%,d more are stored, but their click or void is not known; they wait for it for 24 h. A click older"
-                            + " than that needs its exact event_time.",
-                    summary.pending());
+            output.line("%,d more are stored, but their click or void is not known", summary.pending());
         }
     }
 }

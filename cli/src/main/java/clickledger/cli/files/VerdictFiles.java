@@ -6,17 +6,22 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.client.Verdict;
 import clickledger.server.http.Values;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends files of verdicts. A plain list of click ids is enough; the rest has defaults.
  *
- * @param verdictId for rows that have none. Without it, the file's name, so that the same file can retract its voids
+ * @param verdictId the stem of the {@link VerdictIds ids} of rows that have none
  * @param retract whether to withdraw each row's void instead of giving it
  */
 public record VerdictFiles(
@@ -24,13 +29,23 @@ public record VerdictFiles(
         @Nullable String reason,
         @Nullable String publicReason,
         boolean retract) {
-    private static final int MAX_ID_CHARACTERS = 128;
+    /**
+     * One row.
+     *
+     * @param otherIds for a retraction, what else its void may have been called
+     */
+    record Item(@JsonUnwrapped Verdict verdict, @JsonIgnore List<String> otherIds) {}
 
     public void send(List<Path> files, FileOptions options, ClusterOptions cluster, Output output) throws IOException {
         new Upload<>(new Verdicts(), options, output).run(files, cluster);
     }
 
-    private final class Verdicts implements Upload.Kind<Verdict> {
+    private final class Verdicts implements Upload.Kind<Item> {
+        private final Map<Path, VerdictIds> ids = new HashMap<>();
+
+        /** Unknown in a dry run. */
+        private @Nullable String author;
+
         @Override
         public List<String> requiredColumns() {
             return List.of("click_id");
@@ -38,41 +53,112 @@ public record VerdictFiles(
 
         @Override
         public List<String> optionalColumns() {
-            return List.of("verdict_id", "action", "reason", "public_reason", "event_time");
+            return List.of("verdict_id", "action", "reason", "public_reason", "event_time", "advertiser_id");
         }
 
         @Override
-        public Verdict item(InputRow row, Path file) {
+        public void start(ClickLedgerClient client) throws IOException {
+            author = client.get("/v1/whoami").required("name").asString();
+        }
+
+        @Override
+        public Item item(InputRow row, Path file) {
+            String clickId = row.storedId("click_id");
+            Instant eventTime = row.optionalTime("event_time");
+            Long advertiserId = row.optionalWholeNumber("advertiser_id");
+            boolean retracts = retracts(row.optionalText("action"));
+            Verdict.Action action = retracts ? Verdict.Action.RETRACT : Verdict.Action.VOID;
             String id = row.optionalText("verdict_id");
+            List<String> otherIds = List.of();
+            if (id == null) {
+                VerdictIds ofFile = ids.computeIfAbsent(
+                        file, _ -> verdictId == null ? VerdictIds.ofFile(file, author) : VerdictIds.named(verdictId));
+                id = ofFile.of(advertiserId, eventTime);
+                // A guess that finds no void must leave no trace, or it would cancel the file's next void.
+                action = retracts ? Verdict.Action.RETRACT_IF_FOUND : action;
+                otherIds = retracts ? ofFile.others(advertiserId, eventTime) : otherIds;
+            }
             String why = row.optionalText("reason");
             String publicWhy = row.optionalText("public_reason");
-            return new Verdict(
-                    id != null ? id : verdictId != null ? verdictId : idOf(file),
-                    row.storedId("click_id"),
-                    action(row.optionalText("action")),
-                    why != null ? why : reason,
-                    row.optionalTime("event_time"),
-                    null,
-                    publicWhy != null ? publicWhy : publicReason);
+            return new Item(
+                    new Verdict(
+                            id,
+                            clickId,
+                            action,
+                            why != null ? why : reason,
+                            eventTime,
+                            advertiserId,
+                            publicWhy != null ? publicWhy : publicReason),
+                    otherIds);
         }
 
         @Override
-        public CompletableFuture<Outcome> submit(ClickLedgerClient client, Verdict verdict) {
-            return client.submit(verdict);
+        public CompletableFuture<Outcome> submit(ClickLedgerClient client, Item item) {
+            Verdict verdict = item.verdict();
+            CompletableFuture<Outcome> outcome = client.submit(verdict);
+            for (String id : item.otherIds()) {
+                Verdict other = new Verdict(
+                        id, verdict.clickId(), verdict.action(), verdict.reason(), null, null, verdict.publicReason());
+                outcome = outcome.thenCombine(client.submit(other), VerdictFiles::weightier);
+            }
+            return outcome.thenApply(answered -> explained(verdict, answered));
         }
 
-        private Verdict.Action action(@Nullable String text) {
-            return switch (text == null ? "void" : text.toLowerCase(Locale.ROOT)) {
-                case "void" -> retract ? Verdict.Action.RETRACT : Verdict.Action.VOID;
-                case "retract" -> Verdict.Action.RETRACT;
+        private boolean retracts(@Nullable String action) {
+            return switch (action == null ? "void" : action.toLowerCase(Locale.ROOT)) {
+                case "void" -> retract;
+                case "retract" -> true;
                 default ->
-                    throw new BadRow("action " + Values.quote(String.valueOf(text)) + " is neither void nor retract");
+                    throw new BadRow("action " + Values.quote(String.valueOf(action)) + " is neither void nor retract");
             };
         }
+    }
 
-        private static String idOf(Path file) {
-            String name = String.valueOf(file.getFileName()).replaceAll("[^ -~]", "_");
-            return name.substring(0, Math.min(name.length(), MAX_ID_CHARACTERS));
+    /** Of the answers to one row's retractions: a failure, or else a withdrawal, before any that found nothing. */
+    private static Outcome weightier(Outcome one, Outcome other) {
+        return weight(other) > weight(one) ? other : one;
+    }
+
+    private static int weight(Outcome outcome) {
+        return switch (outcome.status()) {
+            case REJECTED -> "no_void".equals(outcome.code()) ? 0 : 3;
+            case RETRY -> 3;
+            case ACCEPTED -> 2;
+            case DUPLICATE, PENDING -> 1;
+        };
+    }
+
+    /** A row that is stored but does nothing is no success. The advice is in the command's words. */
+    private static Outcome explained(Verdict verdict, Outcome outcome) {
+        String code = outcome.code();
+        if (outcome.status() == Outcome.Status.PENDING || "unmatched".equals(code)) {
+            return new Outcome(Outcome.Status.PENDING, code, whyUnmatched(verdict));
         }
+        if ("retracted".equals(code)) {
+            return new Outcome(
+                    Outcome.Status.REJECTED,
+                    code,
+                    "verdict " + verdict.verdictId()
+                            + " was retracted, which is for good; to void the click again, give a new --verdict-id or verdict_id");
+        }
+        if ("no_void".equals(code)) {
+            return new Outcome(
+                    Outcome.Status.REJECTED,
+                    code,
+                    "no void of the last 60 days has the verdict id " + verdict.verdictId()
+                            + "; if another token or path gave it, pass its stem as --verdict-id (GET /v1/clicks shows the ids)");
+        }
+        return outcome;
+    }
+
+    private static String whyUnmatched(Verdict verdict) {
+        if (verdict.action() != Verdict.Action.VOID) {
+            return "no void of the last 60 days has this verdict_id; the retraction is stored, and cancels one that comes";
+        }
+        return "no click" + (verdict.advertiserId() == null ? "" : " of advertiser " + verdict.advertiserId())
+                + (verdict.eventTime() == null
+                        ? " of the last day has this id, and an older one needs its event_time"
+                        : " of the last 60 days has this id and a time within a day of this one")
+                + "; the void waits for it for 24 h from when it was first sent";
     }
 }

@@ -28,7 +28,8 @@ import tools.jackson.databind.JsonNode;
 public final class VoidCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "FILE",
-            description = "CSV or JSON with click_id, and perhaps event_time, verdict_id, action and reason.")
+            description =
+                    "CSV or JSON with click_id, and perhaps event_time, advertiser_id, verdict_id, action, reason and public_reason.")
     private List<Path> files = List.of();
 
     @Option(
@@ -46,7 +47,8 @@ public final class VoidCommand implements Callable<Integer> {
     @Option(
             names = "--verdict-id",
             paramLabel = "ID",
-            description = "For rows that give none (default: the file's name).")
+            description =
+                    "The stem of the ids of rows that give none (default: made from the file's path and your token's name).")
     private @Nullable String verdictId;
 
     @Option(names = "--retract", description = "Withdraw the voids that these files gave.")

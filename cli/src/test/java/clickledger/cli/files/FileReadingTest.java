@@ -372,7 +372,7 @@ class FileReadingTest {
     void aListOfIdsIsEnoughForVoids() throws IOException {
         assertThat(run("void", "Click ID\n'-c1\n", UTF_8, "--reason", "farm")).isZero();
         assertThat(out).hasToString("""
-                {"verdict_id":"rows.txt","click_id":"-c1","action":"VOID","reason":"farm","event_time":null,"advertiser_id":null,"public_reason":null}
+                {"verdict_id":"rows.txt-????????????","click_id":"-c1","action":"VOID","reason":"farm","event_time":null,"advertiser_id":null,"public_reason":null}
                 """);
     }
 

@@ -34,6 +34,11 @@ final class AttemptStatuses implements IntPredicate {
         return run[row] == ItemStatus.ACCEPTED.code();
     }
 
+    /** Of a row of the latest run. */
+    ItemStatus of(int row) {
+        return ItemStatus.of(run[row]);
+    }
+
     byte[] all() {
         return all.toArray();
     }

@@ -4,19 +4,18 @@ import clickledger.core.clicks.ClickShardStatus.Counters;
 import clickledger.core.clicks.archive.LogDigests;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
-import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.clicks.salting.OpenBatch;
-import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.Candidate;
+import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.VerdictStore;
+import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.explain.ShardState;
 import clickledger.core.ledger.DeltaBatch;
-import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
@@ -24,9 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a click shard's log into statuses, numbered batches and rolled segments. All three are a function of the
@@ -95,24 +92,15 @@ final class ClickMachine implements ShardState {
 
     /** Looks up the ids of an entry that would come next, with that clock. It changes nothing. */
     IdDecisions lookUp(
-            AttemptRows attempts, List<Writes.VerdictGroup> groups, Map<String, FiledClick> filed, long clockMs) {
+            Supplier<AttemptRows> attempts,
+            List<Writes.VerdictGroup> groups,
+            Map<String, FiledClick> filed,
+            long clockMs) {
         long stampMs = Math.max(stampMs(), clockMs);
-        IdIndex.Lookup lookup = ids.lookUp(attempts, stampMs);
-        List<Writes.Found> clicks = new ArrayList<>();
-        int first = 0;
-        for (Writes.VerdictGroup group : groups) {
-            @Nullable
-            Charge[] named =
-                    Writes.Found.byIndex(group.found(), group.verdicts().size());
-            for (int i = 0; i < named.length; i++) {
-                Charge click =
-                        clickOf(group.verdicts().get(i), named[i], id -> lookup.clickOf(id, filed.get(id)), stampMs);
-                if (click != null) {
-                    clicks.add(new Writes.Found(first + i, click));
-                }
-            }
-            first += named.length;
-        }
+        IdIndex.Lookup lookup = ids.lookUp(attempts.get(), stampMs);
+        List<Writes.Found> clicks = groups.isEmpty()
+                ? List.of()
+                : new EntryVoids(id -> lookup.clickOf(id, filed.get(id)), stampMs).find(groups, ids, attempts);
         return new IdDecisions(position, ids.openSegment(), stampMs, lookup.repeats(), clicks);
     }
 
@@ -131,7 +119,7 @@ final class ClickMachine implements ShardState {
         batchesEnded = 0;
         IdDecisions findings = writes.findings();
         if (!holdsNow(findings)) {
-            findings = lookUp(attempts.get(), writes.verdicts(), Map.of(), stampMs());
+            findings = lookUp(attempts, writes.verdicts(), Map.of(), stampMs());
         }
         byte[] attemptStatuses = applyAttempts(attempts.get(), findings.repeats());
         digests.addAttempts(writes.digest(), attempts, entryPosition, attemptStatuses.length, stampMs());
@@ -197,13 +185,12 @@ final class ClickMachine implements ShardState {
     }
 
     @Override
-    public Predicate<Attempt> voidTest() {
-        return verdicts.voidTest(stampMs());
+    public Function<String, VerdictStory> verdictStories() {
+        return verdicts.reader(stampMs());
     }
 
-    @Override
-    public Verdicts.Story verdictStory(String clickId) {
-        return verdicts.story(clickId, stampMs());
+    Verdicts.Outlook verdictOutlook() {
+        return verdicts.outlook(stampMs());
     }
 
     private boolean holdsNow(IdDecisions findings) {
@@ -215,17 +202,17 @@ final class ClickMachine implements ShardState {
     private byte[] applyAttempts(AttemptRows attempts, Repeats repeats) {
         statuses.start();
         ids.appendAttempts(attempts, stampMs(), repeats, (rows, duplicates) -> {
-            takePositions(rows.size());
+            Moment first = new Moment(takePositions(rows.size()), stampMs());
             statuses.judge(rows, duplicates, stampMs(), tally);
             changes.clicked(rows, statuses);
-            verdicts.addClicks(rows, statuses, stampMs());
+            verdicts.addAttempts(rows, statuses::of, first);
         });
         return statuses.all();
     }
 
     private List<byte[]> applyVerdicts(List<Writes.VerdictGroup> groups, List<Writes.Found> found) {
         int count = groups.stream().mapToInt(group -> group.verdicts().size()).sum();
-        @Nullable Charge[] clicks = Writes.Found.byIndex(found, count);
+        List<List<Candidate>> clicks = Writes.Found.byIndex(found, count);
         List<byte[]> codes = new ArrayList<>();
         int first = 0;
         for (Writes.VerdictGroup group : groups) {
@@ -235,33 +222,17 @@ final class ClickMachine implements ShardState {
         return codes;
     }
 
-    private byte[] applyVerdicts(List<Verdict> group, @Nullable Charge[] clicks, int first) {
+    private byte[] applyVerdicts(List<Verdict> group, List<List<Candidate>> clicks, int first) {
         byte[] codes = new byte[group.size()];
         for (int i = 0; i < codes.length; i++) {
             ids.appendVerdict(group.get(i), stampMs());
             digests.addVerdict(group.get(i), position, stampMs());
-            codes[i] = verdicts.add(group.get(i), stampMs(), takePositions(1), clicks[first + i])
+            codes[i] = verdicts.add(group.get(i), new Moment(takePositions(1), stampMs()), clicks.get(first + i))
                     .code();
         }
         verdicts.commit(stampMs());
         tally.verdicts += codes.length;
         return codes;
-    }
-
-    /** A named click that the leader didn't find is inside the horizon, if anywhere, and so the id's latest. */
-    private static @Nullable Charge clickOf(
-            Verdict verdict, @Nullable Charge named, Function<String, @Nullable KnownClick> clicks, long stampMs) {
-        if (verdict.action() != Verdict.Action.VOID) {
-            return null;
-        }
-        long oldestMs = stampMs - ClickRules.VERDICT_REACH_MS;
-        if (named != null && named.eventTimeMs() >= oldestMs) {
-            return named;
-        }
-        KnownClick latest = clicks.apply(verdict.clickId());
-        return latest == null || latest.eventTimeMs() < oldestMs
-                ? null
-                : new Charge(latest.advertiserId(), latest.adId(), latest.eventTimeMs(), latest.costMicros());
     }
 
     private long takePositions(int count) {

@@ -11,6 +11,6 @@ import java.util.List;
  * @param position that of the entry's first row
  * @param segment the one that was open
  * @param stampMs the entry's stamp
- * @param clicks the latest click of each void's id, by the void's place among all the entry's verdicts
+ * @param clicks the candidates for each void's click, by the void's place among all the entry's verdicts
  */
 record IdDecisions(long position, long segment, long stampMs, Repeats repeats, List<Writes.Found> clicks) {}

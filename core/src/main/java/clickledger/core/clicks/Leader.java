@@ -6,7 +6,6 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +58,7 @@ final class Leader {
                         machine,
                         planner,
                         outbox,
-                        stale -> lookUp(stale.group().verdicts(), stale.bytes(), stale.answer()))
+                        stale -> lookUp(new StoreVerdicts(stale.group().verdicts()), stale.bytes(), stale.answer()))
                 : null;
     }
 
@@ -87,7 +86,7 @@ final class Leader {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
         int bytes = request.verdicts().stream().mapToInt(Leader::bytesOf).sum();
         if (admit(verdictBacklog, request.verdicts().size(), bytes, answer)) {
-            lookUp(request.verdicts(), bytes, answer);
+            lookUp(request, bytes, answer);
         }
         return answer;
     }
@@ -137,16 +136,29 @@ final class Leader {
         return archive.backlogged() ? "is waiting for its archive to catch up" : null;
     }
 
-    private void lookUp(List<Verdict> verdicts, int bytes, CompletableFuture<Stored> answer) {
-        voidLookups.lookUp(verdicts, machine.stampMs()).whenComplete((found, failure) -> {
-            if (failure == null) {
-                enqueue(new Pending.Verdicts(found.group(), found.filed(), bytes, answer));
-            } else {
-                String why = context.shard() + " cannot look up clicks now: "
-                        + Refusal.of(failure).getMessage();
-                answer.completeExceptionally(new Refusal(Refusal.Code.UNAVAILABLE, why));
-            }
-        });
+    private void lookUp(StoreVerdicts request, int bytes, CompletableFuture<Stored> answer) {
+        // A deposed leader must not say that there is no void.
+        CompletableFuture<?> current =
+                request.onlyIfFound().isEmpty() ? CompletableFuture.completedFuture(Done.DONE) : context.readBarrier();
+        current.thenCompose(_ -> voidLookups.lookUp(request.verdicts()))
+                .exceptionally(failure -> {
+                    String why = context.shard() + " cannot look up clicks now: "
+                            + Refusal.of(failure).getMessage();
+                    throw new Refusal(Refusal.Code.UNAVAILABLE, why);
+                })
+                .thenCompose(found -> {
+                    VerdictScreen screen = new VerdictScreen(request, found, machine.verdictOutlook());
+                    CompletableFuture<Stored> stored = new CompletableFuture<>();
+                    enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
+                    return stored.thenApply(screen::answer);
+                })
+                .whenComplete((stored, failure) -> {
+                    if (failure == null) {
+                        answer.complete(stored);
+                    } else {
+                        answer.completeExceptionally(Refusal.of(failure));
+                    }
+                });
     }
 
     private void enqueue(Pending pending) {

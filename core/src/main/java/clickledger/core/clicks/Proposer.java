@@ -198,7 +198,7 @@ final class Proposer {
             }
         }
         IdDecisions findings =
-                machine.lookUp(new AttemptRows(attempts.array(), 0, attempts.size()), verdicts, filed, stampMs);
+                machine.lookUp(() -> new AttemptRows(attempts.array(), 0, attempts.size()), verdicts, filed, stampMs);
         long[] delivered = tick || outbox.holdsMuchThatIsDelivered() ? outbox.acknowledged() : new long[0];
         Boundaries boundaries = planner.plan(rows, bytes, findings.stampMs(), tick);
         EntryDigest digest = EntryDigest.of(new AttemptRows(attempts.array(), 0, attempts.size()));

@@ -8,6 +8,12 @@ import java.util.List;
 /**
  * Stores well-formed verdicts, in order, in their click shard's log. Together they may hold at most {@link
  * StoreAttempts#MAX_BYTES} of text.
+ *
+ * @param onlyIfFound the places of the retractions that are stored only if there is a void for them to withdraw
  */
 @Format("click.store-verdicts")
-public record StoreVerdicts(List<Verdict> verdicts) implements Request<Stored> {}
+public record StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound) implements Request<Stored> {
+    public StoreVerdicts(List<Verdict> verdicts) {
+        this(verdicts, List.of());
+    }
+}

@@ -1,62 +1,117 @@
 package clickledger.core.clicks;
 
+import static clickledger.core.clicks.Writes.VerdictGroup.FRESH_MS;
+import static clickledger.core.model.ClickRules.HORIZON_MS;
+import static clickledger.core.model.ClickRules.MAX_AGE_MS;
+import static clickledger.core.model.ClickRules.MAX_AHEAD_MS;
+import static clickledger.core.model.ClickRules.VERDICT_REACH_MS;
+
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdHistory;
-import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.IdIndex;
-import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
-import clickledger.core.model.Attempt;
+import clickledger.core.clicks.verdicts.ClickSpan;
+import clickledger.core.clicks.verdicts.NearClicks;
+import clickledger.core.clicks.verdicts.NearClicks.Target;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Loop;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Finds, off the loop, the clicks of voids that only files hold, so that no click waits behind those reads. */
-record VoidLookups(IdIndex ids, Loop loop) {
-    /** {@code filed} spares the lookup of the group's entry its reads. It is not logged. */
-    record Result(Writes.VerdictGroup group, Map<String, FiledClick> filed) {}
+/**
+ * Finds the clicks of voids before they join an entry. What only files hold is read off the loop, so that no click waits
+ * behind those reads. {@link EntryVoids} adds what was stored meanwhile.
+ *
+ * @param stampMs gives the stamp that this replica has applied
+ */
+record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs) {
+    /** A void's time may be a horizon before a duplicate's, and that a horizon before its click's. */
+    private static final long FARTHEST_BACK_MS = VERDICT_REACH_MS + 2 * HORIZON_MS;
 
-    /** {@code stampMs} is the stamp that this replica has applied. The future completes on the loop. */
-    CompletableFuture<Result> lookUp(List<Verdict> verdicts, long stampMs) {
-        Map<Integer, ClickKey> old = new LinkedHashMap<>();
-        List<String> recent = new ArrayList<>();
-        for (int i = 0; i < verdicts.size(); i++) {
-            Verdict verdict = verdicts.get(i);
-            if (Writes.VerdictGroup.needsLookup(verdict, stampMs)) {
-                old.put(i, new ClickKey(verdict.clickId(), Objects.requireNonNull(verdict.eventTimeMs())));
-            } else if (verdict.action() == Verdict.Action.VOID) {
-                recent.add(verdict.clickId());
-            }
-        }
-        Supplier<Map<String, FiledClick>> reads = ids.readAhead(recent);
-        if (old.isEmpty() && reads == null) {
-            return CompletableFuture.completedFuture(
-                    new Result(new Writes.VerdictGroup(verdicts, stampMs, List.of()), Map.of()));
-        }
-        IdHistory history = ids.history();
-        return loop.background(() -> new Result(
-                new Writes.VerdictGroup(verdicts, stampMs, find(history, old)),
-                reads == null ? Map.of() : reads.get()));
+    /**
+     * What was known at one stamp.
+     *
+     * @param candidates for each verdict
+     * @param filed spares the lookup of the entry its reads. It is not logged
+     */
+    record Result(long stampMs, List<List<Candidate>> candidates, Map<String, FiledClick> filed) {}
+
+    /** The future completes on the loop. */
+    CompletableFuture<Result> lookUp(List<Verdict> verdicts) {
+        long nowMs = stampMs.getAsLong();
+        Supplier<Map<String, FiledClick>> reads = ids.readAhead(verdicts.stream()
+                .filter(verdict -> isRecentVoid(verdict, nowMs))
+                .map(Verdict::clickId)
+                .toList());
+        CompletableFuture<Map<String, FiledClick>> read =
+                reads == null ? CompletableFuture.completedFuture(Map.of()) : loop.background(reads::get);
+        CompletableFuture<Search> search =
+                read.thenApply(filed -> new Search(ids, verdicts, filed, stampMs.getAsLong()));
+        // The index reads on the loop what the reads ahead could not. If a file is damaged, a restart repairs it.
+        loop.orStop(search);
+        return search.thenCompose(begun -> begun.targets.isEmpty()
+                ? CompletableFuture.completedFuture(begun.finish())
+                : loop.background(begun::finish));
     }
 
-    private static List<Writes.Found> find(IdHistory history, Map<Integer, ClickKey> keys) {
-        Map<ClickKey, StoredAttempt> clicks = history.clicks(List.copyOf(keys.values()));
-        List<Writes.Found> found = new ArrayList<>();
-        keys.forEach((index, key) -> {
-            StoredAttempt stored = clicks.get(key);
-            if (stored != null) {
-                Attempt click = stored.attempt();
-                found.add(new Writes.Found(
-                        index,
-                        new Charge(click.advertiserId(), click.adId(), click.eventTimeMs(), click.costMicros())));
+    private static boolean isRecentVoid(Verdict verdict, long nowMs) {
+        Long eventTimeMs = verdict.eventTimeMs();
+        return verdict.action() == Verdict.Action.VOID && (eventTimeMs == null || eventTimeMs >= nowMs - MAX_AGE_MS);
+    }
+
+    /** Begins on the loop with each id's latest click, which settles most voids, and finishes in the history. */
+    static final class Search {
+        private final IdHistory history;
+        private final Map<String, FiledClick> filed;
+        private final long nowMs;
+        private final List<List<Candidate>> candidates;
+        private final Map<Integer, Target> targets = new HashMap<>();
+
+        Search(IdIndex ids, List<Verdict> verdicts, Map<String, FiledClick> filed, long nowMs) {
+            this.filed = filed;
+            this.nowMs = nowMs;
+            history = ids.history();
+            candidates = new ArrayList<>(Collections.nCopies(verdicts.size(), List.of()));
+            IdIndex.Lookup index = ids.lookUp(new AttemptRows(new byte[0]), nowMs);
+            for (int i = 0; i < verdicts.size(); i++) {
+                if (verdicts.get(i).action() == Verdict.Action.VOID) {
+                    begin(i, verdicts.get(i), index);
+                }
             }
-        });
-        return found;
+        }
+
+        private void begin(int place, Verdict verdict, IdIndex.Lookup index) {
+            boolean isRecent = isRecentVoid(verdict, nowMs);
+            KnownClick latest = isRecent ? index.clickOf(verdict.clickId(), filed.get(verdict.clickId())) : null;
+            ClickSpan span = latest == null ? null : new ClickSpan(Charge.of(latest), latest.stampMs());
+            Long timeMs = verdict.eventTimeMs();
+            if (timeMs == null) {
+                candidates.set(place, span == null ? List.of() : List.of(new Candidate(span.click(), 0)));
+            } else if (timeMs >= nowMs - FARTHEST_BACK_MS && timeMs <= nowMs + MAX_AHEAD_MS + HORIZON_MS) {
+                long oldestMs = nowMs + FRESH_MS - VERDICT_REACH_MS;
+                long lastStampMs = isRecent && latest == null ? nowMs - HORIZON_MS : nowMs;
+                Target target = new Target(verdict.clickId(), timeMs, verdict.advertiserId(), oldestMs, lastStampMs);
+                if (span != null && target.isSettledBy(span, nowMs + FRESH_MS)) {
+                    candidates.set(place, List.of(new Candidate(span.click(), span.distanceMs(timeMs))));
+                } else {
+                    targets.put(place, target);
+                }
+            }
+        }
+
+        Result finish() {
+            Map<Target, List<Candidate>> found = new NearClicks(history, nowMs + FRESH_MS).find(targets.values());
+            targets.forEach((place, target) -> candidates.set(place, found.getOrDefault(target, List.of())));
+            return new Result(nowMs, candidates, filed);
+        }
     }
 }

@@ -1,11 +1,12 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
-import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * The requests that a leader joined into one log entry. The entry's attempts apply first, and then the verdicts.
@@ -25,24 +26,15 @@ record Writes(
         IdDecisions findings) {
 
     /**
-     * One request's verdicts, with the old clicks that the leader looked up for them. That search can be long, so it
-     * is made off the loop, for each void whose click may have left the horizon.
+     * One request's verdicts, with the clicks that the leader looked up for them. That search can be long, so it is made
+     * before they join an entry.
      *
      * @param lookedUpAtMs the shard's stamp at the lookup
      * @param found in the order of the verdicts
      */
     record VerdictGroup(List<Verdict> verdicts, long lookedUpAtMs, List<Found> found) {
         /** A lookup serves for this long. By then a click stamped after it is still well inside the horizon. */
-        private static final long FRESH_MS = 3_600_000;
-
-        /** A click whose event time is at most a day before a void's stamp is inside the horizon at that stamp. */
-        static boolean needsLookup(Verdict verdict, long stampMs) {
-            Long eventTimeMs = verdict.eventTimeMs();
-            return verdict.action() == Verdict.Action.VOID
-                    && eventTimeMs != null
-                    && eventTimeMs < stampMs + FRESH_MS - ClickRules.MAX_AGE_MS
-                    && eventTimeMs >= stampMs - ClickRules.VERDICT_REACH_MS;
-        }
+        static final long FRESH_MS = 3_600_000;
 
         /** A stale group stores nothing, and the leader looks again. */
         boolean isStale(long stampMs) {
@@ -50,12 +42,24 @@ record Writes(
         }
     }
 
-    /** The click of the verdict at {@code index}. */
-    record Found(int index, Charge click) {
-        static @Nullable Charge[] byIndex(List<Found> all, int verdicts) {
-            @Nullable Charge[] clicks = new Charge[verdicts];
-            all.forEach(found -> clicks[found.index()] = found.click());
-            return clicks;
+    /** A {@link Candidate} for the void at {@code index}. */
+    record Found(int index, Charge click, long distanceMs) {
+        static List<Found> of(List<List<Candidate>> byIndex) {
+            List<Found> all = new ArrayList<>();
+            for (int index = 0; index < byIndex.size(); index++) {
+                for (Candidate candidate : byIndex.get(index)) {
+                    all.add(new Found(index, candidate.click(), candidate.distanceMs()));
+                }
+            }
+            return all;
+        }
+
+        static List<List<Candidate>> byIndex(List<Found> all, int verdicts) {
+            List<List<Candidate>> byIndex = Stream.<List<Candidate>>generate(ArrayList::new)
+                    .limit(verdicts)
+                    .toList();
+            all.forEach(found -> byIndex.get(found.index).add(new Candidate(found.click, found.distanceMs)));
+            return byIndex;
         }
     }
 

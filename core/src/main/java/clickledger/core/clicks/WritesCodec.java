@@ -35,7 +35,7 @@ final class WritesCodec {
             out.writeUnsigned(group.verdicts().size());
             group.verdicts().forEach(verdict -> VerdictRows.append(out, verdict));
             out.writeSigned(group.lookedUpAtMs());
-            write(out, group.found());
+            write(out, group.found(), group.verdicts());
         }
         out.writeUnsigned(writes.delivered().length);
         for (long number : writes.delivered()) {
@@ -48,7 +48,7 @@ final class WritesCodec {
         write(out, findings.repeats().duplicates());
         write(out, findings.repeats().previous());
         write(out, findings.repeats().outlived());
-        write(out, findings.clicks());
+        write(out, findings.clicks(), verdictsOf(writes.verdicts()));
         return out.toArray();
     }
 
@@ -68,7 +68,7 @@ final class WritesCodec {
                 in.readUnsigned(),
                 in.readSigned(),
                 new Repeats(readInts(in), readInts(in), readInts(in)),
-                readList(in, WritesCodec::readFound));
+                readFound(in, verdictsOf(groups)));
         return new Writes(boundaries, digest, stampMs, tick, groups, delivered, findings);
     }
 
@@ -79,26 +79,41 @@ final class WritesCodec {
         }
     }
 
-    private static void write(ByteWriter out, List<Writes.Found> clicks) {
+    private static void write(ByteWriter out, List<Writes.Found> clicks, List<Verdict> verdicts) {
         out.writeUnsigned(clicks.size());
         for (Writes.Found found : clicks) {
+            Charge click = found.click();
             out.writeUnsigned(found.index());
-            out.writeUnsigned(found.click().advertiserId());
-            out.writeUnsigned(found.click().adId());
-            out.writeUnsigned(found.click().eventTimeMs());
-            out.writeUnsigned(found.click().costMicros());
+            out.writeUnsigned(click.advertiserId());
+            out.writeUnsigned(click.adId());
+            out.writeUnsigned(click.eventTimeMs());
+            out.writeUnsigned(click.costMicros());
+            if (hasDistance(verdicts.get(found.index()))) {
+                out.writeUnsigned(found.distanceMs());
+            }
         }
+    }
+
+    /** Version 1 of the rules knows no distances. */
+    private static boolean hasDistance(Verdict verdict) {
+        return verdict.rulesVersion() > 1;
+    }
+
+    private static List<Verdict> verdictsOf(List<Writes.VerdictGroup> groups) {
+        return groups.stream().flatMap(group -> group.verdicts().stream()).toList();
     }
 
     private static Writes.VerdictGroup readGroup(ByteReader in) {
         List<Verdict> verdicts = readList(in, VerdictRows::read);
-        return new Writes.VerdictGroup(verdicts, in.readSigned(), readList(in, WritesCodec::readFound));
+        return new Writes.VerdictGroup(verdicts, in.readSigned(), readFound(in, verdicts));
     }
 
-    private static Writes.Found readFound(ByteReader in) {
-        return new Writes.Found(
-                (int) in.readUnsigned(),
-                new Charge(in.readUnsigned(), in.readUnsigned(), in.readUnsigned(), in.readUnsigned()));
+    private static List<Writes.Found> readFound(ByteReader in, List<Verdict> verdicts) {
+        return readList(in, _ -> {
+            int index = (int) in.readUnsigned();
+            Charge click = new Charge(in.readUnsigned(), in.readUnsigned(), in.readUnsigned(), in.readUnsigned());
+            return new Writes.Found(index, click, hasDistance(verdicts.get(index)) ? in.readUnsigned() : 0);
+        });
     }
 
     private static int[] readInts(ByteReader in) {

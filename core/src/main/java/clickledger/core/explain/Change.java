@@ -1,6 +1,6 @@
 package clickledger.core.explain;
 
-import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
@@ -24,7 +24,7 @@ public record Change(
         int billingPeriod,
         Attempt click,
         long clickStampMs,
-        @Nullable AnsweredVerdict verdict) {
+        @Nullable VerdictRow verdict) {
 
     /** What happened to the click. */
     public enum Kind {

@@ -8,8 +8,8 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
-import clickledger.core.clicks.verdicts.AnsweredVerdict;
-import clickledger.core.clicks.verdicts.VoidReplay;
+import clickledger.core.clicks.verdicts.Moment;
+import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.explain.ChangeReads.Causes;
 import clickledger.core.explain.ChangeReads.ClickChanges;
 import clickledger.core.explain.ChangeReads.ReadCauses;
@@ -25,9 +25,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +38,7 @@ import org.jspecify.annotations.Nullable;
  * and reinstatements follow from each click's verdicts.
  */
 public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, Stories stories) {
-    /** Verdicts are read on the loop, so only this many ids' at a time. */
-    private static final int IDS_PER_TURN = 200;
-
     private static final int ROWS_A_STEP = 50_000;
-
-    private record Judged(StoredAttempt click, List<AnsweredVerdict> verdicts) {}
 
     /** Adds up an entry's changes, which come in order, and lists one page of them. */
     private static final class Summing {
@@ -89,16 +86,11 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
                     return summing.result();
                 });
             }
-            return context.loop()
-                    .background(() -> suspects(request, history))
-                    .thenCompose(this::withVerdicts)
-                    .thenCompose(judged -> context.loop().background(() -> {
-                        judged.stream()
-                                .flatMap(this::flips)
-                                .sorted(Comparator.comparingLong(Change::position))
-                                .forEachOrdered(summing::offer);
-                        return summing.result();
-                    }));
+            Function<String, VerdictStory> verdicts = shard.verdictStories();
+            return context.loop().background(() -> {
+                flips(suspects(request, history), verdicts, history).forEach(summing::offer);
+                return summing.result();
+            });
         });
     }
 
@@ -111,19 +103,20 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
                                 throw new Refusal(Refusal.Code.NOT_FOUND, "no attempt with this click_id was counted");
                             }
                             IdHistory history = ids.history();
+                            Function<String, VerdictStory> verdicts = shard.verdictStories();
                             ClickKey key = new ClickKey(
                                     request.clickId(), told.attempt().eventTimeMs());
                             return context.loop()
                                     .query(() -> new ClickChanges(history.clicks(List.of(key)).values().stream()
                                             .flatMap(click -> Stream.concat(
                                                     Stream.of(counted(click)),
-                                                    flips(new Judged(click, story.verdicts()))))
+                                                    flips(List.of(click), verdicts, history)))
                                             .toList()));
                         },
                         context.loop());
     }
 
-    /** The window's clicks that a verdict in the range names, or that came in the range and may have met a waiting void. */
+    /** The window's clicks that a verdict or duplicate in the range names, or that came in the range and may have met a waiting void. */
     private static List<StoredAttempt> suspects(ReadCauses request, IdHistory history) {
         Set<String> named = new HashSet<>();
         for (long from = request.fromPosition(); from < request.endPosition(); ) {
@@ -131,6 +124,13 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
             found.rows().forEach(row -> named.add(row.verdict().clickId()));
             from = found.nextPosition();
         }
+        ClickFilter any = new ClickFilter(null, null, null, 0, Long.MAX_VALUE);
+        forEachAttempt(
+                request,
+                history,
+                any,
+                Decision.DUPLICATE,
+                duplicate -> named.add(duplicate.attempt().clickId()));
         ClickFilter window = windowOf(request.entry());
         List<StoredAttempt> clicks = new ArrayList<>(
                 history.clicksBefore(request.fromPosition(), window.fromEventMs(), window.toEventMs(), named));
@@ -141,32 +141,23 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
     }
 
     private static void forEachClick(ReadCauses request, IdHistory history, Consumer<StoredAttempt> action) {
+        forEachAttempt(request, history, windowOf(request.entry()), Decision.CLICK, action);
+    }
+
+    private static void forEachAttempt(
+            ReadCauses request,
+            IdHistory history,
+            ClickFilter filter,
+            Decision decision,
+            Consumer<StoredAttempt> action) {
         for (long from = request.fromPosition(); from < request.endPosition(); ) {
             RowSearch.Found<StoredAttempt> found =
-                    history.search().attempts(windowOf(request.entry()), from, request.endPosition(), ROWS_A_STEP);
+                    history.search().attempts(filter, from, request.endPosition(), ROWS_A_STEP);
             found.rows().stream()
-                    .filter(stored -> stored.decision() == Decision.CLICK)
+                    .filter(stored -> stored.decision() == decision)
                     .forEachOrdered(action);
             from = found.nextPosition();
         }
-    }
-
-    private CompletableFuture<List<Judged>> withVerdicts(List<StoredAttempt> clicks) {
-        List<Judged> judged = new ArrayList<>();
-        CompletableFuture<?> turns = CompletableFuture.completedFuture(null);
-        for (int first = 0; first < clicks.size(); first += IDS_PER_TURN) {
-            List<StoredAttempt> turn = clicks.subList(first, Math.min(clicks.size(), first + IDS_PER_TURN));
-            turns = turns.thenRunAsync(
-                    () -> turn.stream()
-                            .map(click -> new Judged(
-                                    click,
-                                    shard.verdictStory(click.attempt().clickId())
-                                            .verdicts()))
-                            .filter(each -> !each.verdicts().isEmpty())
-                            .forEachOrdered(judged::add),
-                    context.loop());
-        }
-        return turns.thenApply(_ -> judged);
     }
 
     private Change counted(StoredAttempt click) {
@@ -174,19 +165,31 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
         return change(late ? Change.Kind.LATE : Change.Kind.ON_TIME, click.position(), click.stampMs(), click, null);
     }
 
-    private Stream<Change> flips(Judged judged) {
-        StoredAttempt click = judged.click();
-        return VoidReplay.flips(judged.verdicts(), click).stream()
-                .map(flip -> change(
-                        flip.voids() ? Change.Kind.VOID : Change.Kind.REINSTATE,
-                        flip.position(),
-                        flip.stampMs(),
-                        click,
-                        flip.verdict()));
+    /** In the order of the log. */
+    private Stream<Change> flips(
+            List<StoredAttempt> clicks, Function<String, VerdictStory> verdicts, IdHistory history) {
+        record Flipped(StoredAttempt click, VerdictStory.Flip flip) {}
+        List<Flipped> all = clicks.stream()
+                .flatMap(click -> verdicts
+                        .apply(click.attempt().clickId())
+                        .flips(click.attempt().eventTimeMs(), new Moment(click.position(), click.stampMs()))
+                        .stream()
+                        .map(flip -> new Flipped(click, flip)))
+                .sorted(Comparator.comparingLong(each -> each.flip.at().position()))
+                .toList();
+        Map<Long, VerdictRow> rows = history.verdictsAt(
+                all.stream().map(each -> each.flip.verdictPosition()).toList());
+        return all.stream()
+                .map(each -> change(
+                        each.flip.voids() ? Change.Kind.VOID : Change.Kind.REINSTATE,
+                        each.flip.at().position(),
+                        each.flip.at().stampMs(),
+                        each.click,
+                        rows.get(each.flip.verdictPosition())));
     }
 
     private Change change(
-            Change.Kind kind, long position, long stampMs, StoredAttempt click, @Nullable AnsweredVerdict verdict) {
+            Change.Kind kind, long position, long stampMs, StoredAttempt click, @Nullable VerdictRow verdict) {
         BillingCalendar calendar = context.spec().calendar();
         int period = Math.max(calendar.periodOf(click.attempt().eventTimeMs()), calendar.firstUncutPeriod(stampMs));
         return new Change(kind, position, stampMs, period, click.attempt(), click.stampMs(), verdict);

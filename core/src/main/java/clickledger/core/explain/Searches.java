@@ -7,6 +7,7 @@ import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.RowSearch.Found;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.explain.Search.Attempts;
 import clickledger.core.explain.Search.Burst;
 import clickledger.core.explain.Search.ClickSum;
@@ -45,7 +46,10 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
             case Search.SelectBuckets select -> run(select.filter(), rows -> buckets(rows, select));
             case Search.SumClicks sum ->
                 afterBarrier(sum.filter(), () -> {
-                    Predicate<Attempt> isVoid = sum.voidApart() ? shard.voidTest() : _ -> false;
+                    Function<String, VerdictStory> stories =
+                            sum.voidApart() ? shard.verdictStories() : _ -> VerdictStory.NONE;
+                    Predicate<Attempt> isVoid =
+                            click -> stories.apply(click.clickId()).isVoid(click.eventTimeMs());
                     return rows -> sums(rows, sum, isVoid);
                 });
             case Search.SelectVerdicts select -> run(null, rows -> verdicts(rows, select));

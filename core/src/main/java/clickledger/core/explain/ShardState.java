@@ -1,14 +1,12 @@
 package clickledger.core.explain;
 
-import clickledger.core.clicks.verdicts.Verdicts;
-import clickledger.core.model.Attempt;
-import java.util.function.Predicate;
+import clickledger.core.clicks.verdicts.VerdictStory;
+import java.util.function.Function;
 
 /** What readers may ask of a click shard's present state. Call it on the loop. */
 public interface ShardState {
     long stampMs();
 
-    Verdicts.Story verdictStory(String clickId);
-
-    Predicate<Attempt> voidTest();
+    /** The result tells on any thread what the verdicts on a click id have done, up to now or later. */
+    Function<String, VerdictStory> verdictStories();
 }

@@ -8,7 +8,13 @@ import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.StoredAttempt;
-import clickledger.core.clicks.verdicts.Verdicts;
+import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.clicks.verdicts.Candidate;
+import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.NearClicks;
+import clickledger.core.clicks.verdicts.ToldVerdict;
+import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
@@ -23,78 +29,103 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@link ReadStory} from one moment of the shard, reading the attempts off the loop. */
 public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
-    private static final int MAX_ATTEMPTS = 10_000;
+    private static final int MAX_ATTEMPTS = 20_000;
 
     public CompletableFuture<ClickStory> read(ReadStory request) {
         return context.readBarrier().thenCompose(_ -> {
             long nowMs = shard.stampMs();
-            Verdicts.Story verdicts = shard.verdictStory(request.clickId());
-            List<ClickKey> candidates = candidates(request, ids.find(request.clickId(), nowMs), verdicts, nowMs);
+            VerdictStory verdicts = shard.verdictStories().apply(request.clickId());
+            KnownClick latest = request.eventTimeMs() == null ? ids.find(request.clickId(), nowMs) : null;
             IdHistory history = ids.history();
-            return context.loop().query(() -> tell(request.clickId(), candidates, verdicts, history, nowMs));
+            return context.loop().query(() -> tell(request, latest, verdicts, history, nowMs));
         });
     }
 
-    /** The clicks that the story may be about, best first: the one asked for, the latest, and those that verdicts name. */
-    private static List<ClickKey> candidates(
-            ReadStory request, @Nullable KnownClick latest, Verdicts.Story verdicts, long nowMs) {
-        List<@Nullable Long> eventTimesMs = new ArrayList<>();
-        eventTimesMs.add(request.eventTimeMs());
-        eventTimesMs.add(latest == null ? null : latest.eventTimeMs());
-        verdicts.voidClicks().reversed().forEach(click -> eventTimesMs.add(click.eventTimeMs()));
-        verdicts.verdicts().reversed().forEach(stored -> eventTimesMs.add(stored.foundMs()));
-        if (!verdicts.verdicts().isEmpty()) {
-            eventTimesMs.add(verdicts.verdicts().getFirst().verdict().eventTimeMs());
-        }
-        return eventTimesMs.stream()
-                .filter(Objects::nonNull)
-                .filter(timeMs -> timeMs >= 0 && timeMs <= nowMs + ClickRules.MAX_AHEAD_MS)
-                .distinct()
-                .map(timeMs -> new ClickKey(request.clickId(), timeMs))
-                .toList();
-    }
-
     private ClickStory tell(
-            String clickId, List<ClickKey> candidates, Verdicts.Story verdicts, IdHistory history, long nowMs) {
-        Map<ClickKey, StoredAttempt> clicks = history.clicks(candidates);
-        StoredAttempt click = candidates.stream()
-                .filter(clicks::containsKey)
-                .findFirst()
-                .map(clicks::get)
-                .orElse(null);
-        if (click == null && foundAClick(verdicts)) {
-            // The verdicts outlast the click. Told by themselves, they would say that it was never counted or voided.
+            ReadStory request, @Nullable KnownClick latest, VerdictStory verdicts, IdHistory history, long nowMs) {
+        String clickId = request.clickId();
+        List<AnsweredVerdict> answered = withText(verdicts, history);
+        Long askedMs = request.eventTimeMs();
+        List<Long> timesMs = askedMs == null ? likelyTimes(latest, verdicts, answered) : List.of(askedMs);
+        StoredAttempt click = firstClick(clickId, timesMs, history);
+        if (click == null && hasExpired(askedMs, verdicts, nowMs)) {
+            // Told without it, the story would be about another click, or say that this one was never counted.
             throw new Refusal(
                     Refusal.Code.NOT_FOUND, "the story of a click over 62 days old is in the export of its period");
         }
-        long recentMs = nowMs - HORIZON_MS;
-        List<StoredAttempt> attempts = new ArrayList<>();
-        if (!candidates.isEmpty()) {
-            // The days between an old click's retries and the present horizon are not searched.
-            long aroundMs = click == null ? candidates.getFirst().eventTimeMs() : click.stampMs();
-            long toMs = Math.min(aroundMs + 2 * HORIZON_MS, recentMs - 1);
-            if (aroundMs - HORIZON_MS <= toMs) {
-                attempts.addAll(history.attempts(clickId, aroundMs - HORIZON_MS, toMs, MAX_ATTEMPTS));
-            }
+        if (click == null && askedMs != null) {
+            click = nearestClick(clickId, askedMs, history, nowMs);
         }
-        attempts.addAll(history.attempts(clickId, recentMs, nowMs, MAX_ATTEMPTS));
-        if (attempts.isEmpty() && verdicts.verdicts().isEmpty()) {
+        long aroundMs =
+                click != null ? click.stampMs() : timesMs.isEmpty() ? nowMs : Math.min(timesMs.getFirst(), nowMs);
+        List<StoredAttempt> attempts = history.attempts(clickId, aroundMs - HORIZON_MS, nowMs, MAX_ATTEMPTS);
+        if (attempts.isEmpty() && answered.isEmpty()) {
             throw new Refusal(
                     Refusal.Code.NOT_FOUND,
                     "no attempt or verdict has this click_id; a click older than 24 h 5 min needs its event_time");
         }
         return new ClickStory(
                 attempts.stream().map(Stories::withStatus).toList(),
-                verdicts.verdicts(),
+                answered,
                 click == null ? null : counted(click, verdicts));
     }
 
-    private static boolean foundAClick(Verdicts.Story verdicts) {
-        return !verdicts.voidClicks().isEmpty()
-                || verdicts.verdicts().stream().anyMatch(stored -> stored.foundMs() != null);
+    private static List<AnsweredVerdict> withText(VerdictStory verdicts, IdHistory history) {
+        Map<Long, VerdictRow> rows = history.verdictsAt(verdicts.verdicts().stream()
+                .map(told -> told.stored().position())
+                .toList());
+        List<AnsweredVerdict> answered = new ArrayList<>();
+        for (ToldVerdict told : verdicts.verdicts()) {
+            VerdictRow row = rows.get(told.stored().position());
+            if (row != null) {
+                answered.add(new AnsweredVerdict(row.verdict(), row.stampMs(), row.position(), told.status()));
+            }
+        }
+        return answered;
     }
 
-    private ClickStory.Click counted(StoredAttempt click, Verdicts.Story verdicts) {
+    /** Of the clicks that a story with no time may be about, best first: the latest, and those that verdicts name. */
+    private static List<Long> likelyTimes(
+            @Nullable KnownClick latest, VerdictStory verdicts, List<AnsweredVerdict> answered) {
+        List<@Nullable Long> timesMs = new ArrayList<>();
+        timesMs.add(latest == null ? null : latest.eventTimeMs());
+        verdicts.voidClicks().reversed().forEach(click -> timesMs.add(click.eventTimeMs()));
+        verdicts.clicks().reversed().forEach(click -> timesMs.add(click.eventTimeMs()));
+        timesMs.add(answered.isEmpty() ? null : answered.getFirst().verdict().eventTimeMs());
+        return timesMs.stream().filter(Objects::nonNull).distinct().toList();
+    }
+
+    private boolean hasExpired(@Nullable Long askedMs, VerdictStory verdicts, long nowMs) {
+        if (askedMs == null) {
+            return !verdicts.voidClicks().isEmpty() || !verdicts.clicks().isEmpty();
+        }
+        long oldestMs = nowMs - IdIndex.HISTORY_MS;
+        return oldestMs > context.spec().createdAtMs() && askedMs - ClickRules.MAX_AHEAD_MS < oldestMs;
+    }
+
+    private static @Nullable StoredAttempt firstClick(String clickId, List<Long> timesMs, IdHistory history) {
+        List<ClickKey> keys =
+                timesMs.stream().map(timeMs -> new ClickKey(clickId, timeMs)).toList();
+        Map<ClickKey, StoredAttempt> clicks = history.clicks(keys);
+        return keys.stream()
+                .filter(clicks::containsKey)
+                .findFirst()
+                .map(clicks::get)
+                .orElse(null);
+    }
+
+    /** The one that a void with this time would name, whatever its age. */
+    private static @Nullable StoredAttempt nearestClick(String clickId, long timeMs, IdHistory history, long nowMs) {
+        NearClicks.Target target = new NearClicks.Target(clickId, timeMs, null, 0, nowMs);
+        List<Charge> nearest = Candidate.nearest(
+                new NearClicks(history, nowMs).find(List.of(target)).getOrDefault(target, List.of()));
+        if (nearest.size() > 1) {
+            throw new Refusal(Refusal.Code.CONFLICT, "two clicks with this click_id are equally near that event_time");
+        }
+        return firstClick(clickId, nearest.stream().map(Charge::eventTimeMs).toList(), history);
+    }
+
+    private ClickStory.Click counted(StoredAttempt click, VerdictStory verdicts) {
         BillingCalendar calendar = context.spec().calendar();
         long eventTimeMs = click.attempt().eventTimeMs();
         return new ClickStory.Click(
@@ -103,7 +134,7 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
                 ClickRules.windowStartMs(eventTimeMs),
                 Math.max(calendar.periodOf(eventTimeMs), calendar.firstUncutPeriod(click.stampMs())),
                 ClickRules.isLate(eventTimeMs, click.stampMs()),
-                verdicts.voidClicks().stream().anyMatch(charge -> charge.eventTimeMs() == eventTimeMs));
+                verdicts.isVoid(eventTimeMs));
     }
 
     private static ClickStory.StoredAttempt withStatus(StoredAttempt stored) {

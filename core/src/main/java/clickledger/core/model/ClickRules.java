@@ -3,7 +3,7 @@ package clickledger.core.model;
 /** The time limits in the rules of counting. Every limit includes its border. */
 public final class ClickRules {
     /** The version of the rules that new verdicts are stored with. A stored row keeps the meaning of its own. */
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
 
     public static final long WINDOW_MS = 60_000;
     public static final long MAX_AGE_MS = 86_400_000;
@@ -13,8 +13,14 @@ public final class ClickRules {
     /** How long a void waits for its click. */
     public static final long VOID_WAIT_MS = 86_400_000;
 
-    /** How far back a verdict reaches, to a click or to another verdict. */
+    /** For one click id, since each of its attempts is compared with them all. Concurrent requests can pass it. */
+    public static final int MAX_WAITING_VOIDS = 100;
+
+    /** How far back a void reaches to its click, and a retraction to its void. */
     public static final long VERDICT_REACH_MS = 60 * 86_400_000L;
+
+    /** How long a verdict holds its key. */
+    public static final long KEY_MEMORY_MS = 62 * 86_400_000L;
 
     private static final long LATE_AFTER_MS = 60_000;
 

@@ -78,7 +78,7 @@ class ClickEntryTest {
     private static Writes writes(Boundaries boundaries, EntryDigest digest) {
         Verdict retraction = new Verdict("v2", "c0", Verdict.Action.RETRACT, null, null, "analyst", null, null, 1);
         Verdict verdict = new Verdict("v1", "c0", Verdict.Action.VOID, "färm", 5L, "analyst", null, null, 1);
-        List<Writes.Found> found = List.of(new Writes.Found(1, new Charge(17, 4211, 5, 250_000)));
+        List<Writes.Found> found = List.of(new Writes.Found(1, new Charge(17, 4211, 5, 250_000), 0));
         Writes.VerdictGroup group = new Writes.VerdictGroup(List.of(retraction, verdict), 990, found);
         Repeats repeats = new Repeats(new int[] {0, 300}, new int[] {-2, 70_000}, new int[] {9});
         IdDecisions findings = new IdDecisions(81, 7, 1001, repeats, found);

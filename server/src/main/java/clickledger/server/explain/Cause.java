@@ -1,6 +1,6 @@
 package clickledger.server.explain;
 
-import clickledger.core.clicks.verdicts.AnsweredVerdict;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.explain.Change;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
@@ -53,7 +53,7 @@ record Cause(
             @Nullable String publicReason,
             Instant receivedAt,
             @Nullable String author) {
-        static CausingVerdict of(AnsweredVerdict stored, Caller caller) {
+        static CausingVerdict of(VerdictRow stored, Caller caller) {
             Verdict verdict = stored.verdict();
             boolean isStaff = caller.role() != Role.ADVERTISER;
             return new CausingVerdict(

@@ -15,10 +15,13 @@ import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
 import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
+import clickledger.server.ingest.WriteAnswer;
+import clickledger.server.ingest.WriteAnswer.ItemResult;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +36,13 @@ public final class StoryRoutes {
 
     private final NodeServices node;
 
-    /** The window, the period and {@code late} are null if no attempt was counted. */
+    /** {@code eventTime} names the click that the other figures are of. They are null if no attempt was counted. */
     record Story(
             String clickId,
             List<StoredAttempt> attempts,
             List<StoredVerdict> verdicts,
             @JsonProperty("void") boolean isVoid,
+            @Nullable Instant eventTime,
             @Nullable Instant windowStart,
             @Nullable LocalDate billingPeriod,
             @Nullable Boolean late) {
@@ -50,6 +54,7 @@ public final class StoryRoutes {
                     story.attempts().stream().map(StoredAttempt::of).toList(),
                     story.verdicts().stream().map(StoredVerdict::of).toList(),
                     click != null && click.isVoid(),
+                    click == null ? null : Instant.ofEpochMilli(click.attempt().eventTimeMs()),
                     click == null ? null : Instant.ofEpochMilli(click.windowStartMs()),
                     click == null ? null : LocalDate.ofEpochDay(click.billingPeriod()),
                     click == null ? null : click.late());
@@ -84,26 +89,31 @@ public final class StoryRoutes {
     /** A verdict, and what its click shard decided when it was stored. */
     public record StoredVerdict(
             Instant receivedAt,
-            ItemStatus status,
+            String status,
+            WriteAnswer.@Nullable Code code,
             String verdictId,
             String clickId,
             Verdict.Action action,
             @Nullable String reason,
             @Nullable String publicReason,
             @Nullable Instant eventTime,
+            @Nullable Id advertiserId,
             String author) {
 
         public static StoredVerdict of(AnsweredVerdict stored) {
             Verdict verdict = stored.verdict();
+            ItemResult answer = stored.status() == ItemStatus.ACCEPTED ? null : ItemResult.stored(0, stored.status());
             return new StoredVerdict(
                     Instant.ofEpochMilli(stored.stampMs()),
-                    stored.status(),
+                    answer == null ? "accepted" : answer.status().name().toLowerCase(Locale.ROOT),
+                    answer == null ? null : answer.code(),
                     verdict.verdictId(),
                     verdict.clickId(),
                     verdict.action(),
                     verdict.reason(),
                     verdict.publicReason(),
                     verdict.eventTimeMs() == null ? null : Instant.ofEpochMilli(verdict.eventTimeMs()),
+                    verdict.advertiserId() == null ? null : new Id(verdict.advertiserId()),
                     verdict.author());
         }
     }

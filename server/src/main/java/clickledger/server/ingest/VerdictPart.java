@@ -14,6 +14,7 @@ final class VerdictPart extends Part {
     private static final int FRAMING_BYTES = 160;
 
     private final List<Verdict> verdicts = new ArrayList<>();
+    private final List<Integer> onlyIfFound = new ArrayList<>();
     private int bytes;
 
     VerdictPart() {
@@ -21,12 +22,20 @@ final class VerdictPart extends Part {
     }
 
     static StoreVerdicts join(List<VerdictPart> parts) {
-        return new StoreVerdicts(
-                parts.stream().flatMap(part -> part.verdicts.stream()).toList());
+        List<Verdict> verdicts = new ArrayList<>();
+        List<Integer> onlyIfFound = new ArrayList<>();
+        for (VerdictPart part : parts) {
+            part.onlyIfFound.forEach(place -> onlyIfFound.add(verdicts.size() + place));
+            verdicts.addAll(part.verdicts);
+        }
+        return new StoreVerdicts(verdicts, onlyIfFound);
     }
 
-    void add(int index, Verdict verdict) {
+    void add(int index, Verdict verdict, boolean isOnlyIfFound) {
         addIndex(index);
+        if (isOnlyIfFound) {
+            onlyIfFound.add(verdicts.size());
+        }
         verdicts.add(verdict);
         bytes += FRAMING_BYTES
                 + ByteBufUtil.utf8MaxBytes(verdict.verdictId())

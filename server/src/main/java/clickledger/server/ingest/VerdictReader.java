@@ -13,14 +13,22 @@ import tools.jackson.core.JsonParser;
 
 /** Reads the verdicts of one author. */
 final class VerdictReader extends ItemReader<VerdictPart> {
-    private static final Fields FIELDS =
-            Fields.of(List.of("verdict_id", "click_id", "action"), List.of("reason", "event_time", "public_reason"));
+    private enum Action {
+        VOID,
+        RETRACT,
+        RETRACT_IF_FOUND
+    }
+
+    private static final Fields FIELDS = Fields.of(
+            List.of("verdict_id", "click_id", "action"),
+            List.of("reason", "event_time", "public_reason", "advertiser_id"));
     private static final int VERDICT_ID = 0;
     private static final int CLICK_ID = 1;
     private static final int ACTION = 2;
     private static final int REASON = 3;
     private static final int EVENT_TIME = 4;
     private static final int PUBLIC_REASON = 5;
+    private static final int ADVERTISER_ID = 6;
     private static final int MAX_ID_CHARACTERS = 128;
     private static final int MAX_REASON_CHARACTERS = 1_024;
 
@@ -28,10 +36,11 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     private final byte[] clickId = new byte[ClickIds.MAX_LENGTH];
     private int clickIdLength;
     private String verdictId = "";
-    private Verdict.Action action = Verdict.Action.VOID;
+    private Action action = Action.VOID;
     private String reason = "";
     private String publicReason = "";
     private long eventTimeMs;
+    private long advertiserId;
 
     VerdictReader(String author) {
         super(FIELDS);
@@ -48,9 +57,9 @@ final class VerdictReader extends ItemReader<VerdictPart> {
                 }
             }
             case CLICK_ID -> clickIdLength = values.clickId(name, json, clickId);
-            case ACTION ->
-                action = Values.choice(name, values.text(name, json, MAX_ID_CHARACTERS), Verdict.Action.class);
+            case ACTION -> action = Values.choice(name, values.text(name, json, MAX_ID_CHARACTERS), Action.class);
             case REASON -> reason = values.text(name, json, MAX_REASON_CHARACTERS);
+            case ADVERTISER_ID -> advertiserId = values.id(name, json);
             case PUBLIC_REASON -> publicReason = values.text(name, json, MAX_REASON_CHARACTERS);
             default -> eventTimeMs = values.timeMs(name, json);
         }
@@ -73,12 +82,13 @@ final class VerdictReader extends ItemReader<VerdictPart> {
                 new Verdict(
                         verdictId,
                         new String(clickId, 0, clickIdLength, US_ASCII),
-                        action,
+                        action == Action.VOID ? Verdict.Action.VOID : Verdict.Action.RETRACT,
                         has(REASON) ? reason : null,
                         has(EVENT_TIME) ? eventTimeMs : null,
                         author,
-                        null,
+                        has(ADVERTISER_ID) ? advertiserId : null,
                         has(PUBLIC_REASON) ? publicReason : null,
-                        ClickRules.VERSION));
+                        ClickRules.VERSION),
+                action == Action.RETRACT_IF_FOUND);
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -28,11 +29,17 @@ public record WriteAnswer(
         RETRY
     }
 
-    /** Why an item was rejected, or is to be sent again. */
+    /** Why an item was rejected, is to be sent again, or is a duplicate that its sender should know about. */
     public enum Code {
         INVALID,
         TOO_OLD,
         IN_FUTURE,
+        CONFLICT,
+        AMBIGUOUS,
+        NO_VOID,
+        TOO_MANY_WAITING,
+        RETRACTED,
+        UNMATCHED,
         OVERLOADED,
         UNAVAILABLE,
         UNKNOWN
@@ -46,12 +53,55 @@ public record WriteAnswer(
             @Nullable Code code,
             @Nullable String detail) {
 
-        static ItemResult stored(int index, ItemStatus status) {
+        /** Of an item that its click shard did not simply accept. */
+        public static ItemResult stored(int index, ItemStatus status) {
             return switch (status) {
                 case DUPLICATE -> new ItemResult(index, Status.DUPLICATE, null, null);
                 case PENDING -> new ItemResult(index, Status.PENDING, null, null);
+                case RETRACTED ->
+                    new ItemResult(
+                            index,
+                            Status.DUPLICATE,
+                            Code.RETRACTED,
+                            "this verdict_id was retracted for this click, so the void has no effect; give it a new verdict_id");
+                case UNMATCHED ->
+                    new ItemResult(
+                            index,
+                            Status.DUPLICATE,
+                            Code.UNMATCHED,
+                            "it repeats a void that has found no click, or a retraction that has found no void");
+                case OTHER_TIME -> conflict(index, "event_time");
+                case OTHER_ADVERTISER -> conflict(index, "advertiser_id");
+                case AMBIGUOUS ->
+                    new ItemResult(
+                            index,
+                            Status.REJECTED,
+                            Code.AMBIGUOUS,
+                            "two clicks with this click_id are equally near the event_time; give the exact one");
+                case NO_VOID ->
+                    new ItemResult(
+                            index,
+                            Status.REJECTED,
+                            Code.NO_VOID,
+                            "no void of the last 60 days has this verdict_id and click_id");
+                case TOO_MANY_WAITING ->
+                    new ItemResult(
+                            index,
+                            Status.REJECTED,
+                            Code.TOO_MANY_WAITING,
+                            "it names no known click, and " + ClickRules.MAX_WAITING_VOIDS
+                                    + " voids already wait for this click_id");
                 default -> throw new IllegalArgumentException("an item that is " + status + " has no such result");
             };
+        }
+
+        private static ItemResult conflict(int index, String field) {
+            return new ItemResult(
+                    index,
+                    Status.REJECTED,
+                    Code.CONFLICT,
+                    "an earlier void with this verdict_id and click_id differs in its " + field
+                            + "; a changed verdict needs a new verdict_id");
         }
 
         static ItemResult invalid(int index, String detail) {

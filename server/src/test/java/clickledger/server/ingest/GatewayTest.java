@@ -298,7 +298,7 @@ class GatewayTest {
         assertThat(answer.json()).isEqualTo(parse("""
                 {"accepted": 1, "duplicate": 0, "pending": 1, "rejected": 2, "retry": 0, "results": [
                  {"index": 1, "status": "pending"},
-                 {"index": 2, "status": "rejected", "code": "invalid", "detail": "action must be one of void, retract, not 'VOID'"},
+                 {"index": 2, "status": "rejected", "code": "invalid", "detail": "action must be one of void, retract, retract_if_found, not 'VOID'"},
                  {"index": 3, "status": "rejected", "code": "invalid", "detail": "verdict_id is empty"}]}"""));
         assertThat(cluster.verdicts)
                 .containsExactlyInAnyOrder(

@@ -29,6 +29,7 @@ final class SegmentReader implements ArchivedRows.Reader {
     private final ArchivedSegment segment;
     private final ReadCache cache;
     private @Nullable ParquetReader attempts;
+    private @Nullable ParquetReader verdicts;
     private @Nullable VerdictRuns verdictRuns;
 
     SegmentReader(FileStore store, ArchivedSegment segment, ReadCache cache) {
@@ -44,6 +45,11 @@ final class SegmentReader implements ArchivedRows.Reader {
             throw new IllegalArgumentException("segment " + segment.number() + " has no attempt at " + position);
         }
         return row;
+    }
+
+    @Override
+    public VerdictRow verdictAt(long position) {
+        return VerdictTable.read(verdictsFile(), verdictsBefore(position));
     }
 
     @Override
@@ -93,11 +99,10 @@ final class SegmentReader implements ArchivedRows.Reader {
 
     @Override
     public Found<VerdictRow> verdicts(long fromPosition, long endPosition, int limit) {
-        ArchiveFile file = segment.verdicts();
-        if (file == null) {
+        if (segment.verdicts() == null) {
             return new Found<>(List.of(), endPosition);
         }
-        ParquetReader reader = new ParquetReader(store, file, VerdictTable.SCHEMA, cache);
+        ParquetReader reader = verdictsFile();
         return search(
                 reader,
                 this::verdictsBefore,
@@ -132,11 +137,17 @@ final class SegmentReader implements ArchivedRows.Reader {
             return 0;
         }
         if (verdictRuns == null) {
-            verdictRuns = cache.verdictRuns(
-                    file,
-                    () -> VerdictRuns.read(new ParquetReader(store, file, VerdictTable.SCHEMA, cache), file.rows()));
+            verdictRuns = cache.verdictRuns(file, () -> VerdictRuns.read(verdictsFile(), file.rows()));
         }
         return verdictRuns.before(position);
+    }
+
+    private ParquetReader verdictsFile() {
+        if (verdicts == null) {
+            ArchiveFile file = Objects.requireNonNull(segment.verdicts(), "the segment has no verdicts");
+            verdicts = new ParquetReader(store, file, VerdictTable.SCHEMA, cache);
+        }
+        return verdicts;
     }
 
     private ParquetReader attemptsFile() {

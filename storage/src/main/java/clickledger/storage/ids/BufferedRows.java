@@ -5,6 +5,7 @@ import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.ByteReader;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
@@ -68,7 +69,12 @@ record BufferedRows(
         return RowMarks.decisionOf(marks.marks()[row]);
     }
 
-    Verdict verdictAt(int row) {
+    VerdictRow verdictRowAt(long position) {
+        int row = (int) (position - info.firstPosition());
+        return new VerdictRow(position, stampAt(row), verdictAt(row));
+    }
+
+    private Verdict verdictAt(int row) {
         return VerdictRows.read(new ByteReader(bytes, offsets[row], bytes.length));
     }
 

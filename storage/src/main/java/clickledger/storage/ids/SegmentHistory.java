@@ -1,19 +1,29 @@
 package clickledger.storage.ids;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Searches locators by stamp, without the fingerprint table, and confirms each match in the rows or the archive. */
@@ -37,37 +47,44 @@ final class SegmentHistory implements IdHistory {
         openRows = open.view();
     }
 
+    /** Gathers up to so many wanted attempts. */
+    private record Gatherer(
+            String clickId,
+            long fromMs,
+            long toMs,
+            Predicate<StoredAttempt> isWanted,
+            int limit,
+            List<StoredAttempt> found)
+            implements Seeker {
+        @Override
+        public void take(StoredAttempt attempt) {
+            if (!isDone() && isWanted.test(attempt)) {
+                found.add(attempt);
+            }
+        }
+
+        @Override
+        public boolean isDone() {
+            return found.size() == limit;
+        }
+    }
+
     @Override
     public Map<ClickKey, StoredAttempt> clicks(List<ClickKey> keys) {
-        List<ClickKey> byTime = keys.stream()
-                .sorted(Comparator.comparingLong(ClickKey::eventTimeMs))
+        List<Gatherer> gatherers = keys.stream()
+                .map(key -> new Gatherer(
+                        key.clickId(),
+                        key.eventTimeMs() - ClickRules.MAX_AHEAD_MS,
+                        key.eventTimeMs() + ClickRules.MAX_AGE_MS,
+                        click -> click.attempt().eventTimeMs() == key.eventTimeMs(),
+                        1,
+                        new ArrayList<>()))
                 .toList();
+        sweep(gatherers, true);
         Map<ClickKey, StoredAttempt> found = new LinkedHashMap<>();
-        // The keys whose click may be in the segment at hand, with their hashes. Most are found in their first one.
-        Map<ClickKey, Long> sought = new HashMap<>();
-        int next = 0;
-        for (int index = 0; index < segments() && (next < byTime.size() || !sought.isEmpty()); index++) {
-            SegmentInfo info = info(index);
-            while (next < byTime.size()
-                    && byTime.get(next).eventTimeMs() <= info.lastStampMs() + ClickRules.MAX_AHEAD_MS) {
-                ClickKey key = byTime.get(next++);
-                sought.put(key, hashOf(key.clickId()));
-            }
-            sought.keySet().removeIf(key -> key.eventTimeMs() < info.firstStampMs() - ClickRules.MAX_AGE_MS);
-            if (sought.isEmpty()) {
-                continue;
-            }
-            long[] hashes = sought.values().stream()
-                    .mapToLong(Long::longValue)
-                    .sorted()
-                    .distinct()
-                    .toArray();
-            for (StoredAttempt click : read(index, locator(index).matches(hashes, true))) {
-                ClickKey key =
-                        new ClickKey(click.attempt().clickId(), click.attempt().eventTimeMs());
-                if (sought.remove(key) != null) {
-                    found.put(key, click);
-                }
+        for (int i = 0; i < keys.size(); i++) {
+            for (StoredAttempt click : gatherers.get(i).found()) {
+                found.put(keys.get(i), click);
             }
         }
         return found;
@@ -75,28 +92,112 @@ final class SegmentHistory implements IdHistory {
 
     @Override
     public List<StoredAttempt> attempts(String clickId, long fromMs, long toMs, int limit) {
-        long[] hashes = {hashOf(clickId)};
-        List<StoredAttempt> found = new ArrayList<>();
-        for (int index = 0; index < segments() && found.size() < limit; index++) {
-            if (info(index).lastStampMs() < fromMs || info(index).firstStampMs() > toMs) {
-                continue;
+        Gatherer gatherer = new Gatherer(clickId, fromMs, toMs, _ -> true, limit, new ArrayList<>());
+        sweep(List.of(gatherer), false);
+        return gatherer.found();
+    }
+
+    @Override
+    public void sweep(List<? extends Seeker> seekers, boolean clicksOnly) {
+        Queue<Seeker> ahead = new PriorityQueue<>(Comparator.comparingLong(Seeker::fromMs));
+        ahead.addAll(seekers);
+        // The seekers whose attempts may be in the segment at hand. Most are done in their first one.
+        Map<String, List<Seeker>> active = new HashMap<>();
+        long[] hashes = {};
+        for (int index = 0; index < segments() && !(ahead.isEmpty() && active.isEmpty()); index++) {
+            SegmentInfo info = info(index);
+            boolean changed = false;
+            while (!ahead.isEmpty() && ahead.element().fromMs() <= info.lastStampMs()) {
+                Seeker seeker = ahead.remove();
+                active.computeIfAbsent(seeker.clickId(), _ -> new ArrayList<>()).add(seeker);
+                changed = true;
             }
-            List<Match> matches = locator(index).matches(hashes, false);
-            for (int from = 0; from < matches.size() && found.size() < limit; from += READ_ROWS) {
-                read(index, matches.subList(from, Math.min(matches.size(), from + READ_ROWS))).stream()
-                        .filter(stored -> stored.attempt().clickId().equals(clickId))
-                        .filter(stored -> stored.stampMs() >= fromMs && stored.stampMs() <= toMs)
-                        .limit((long) limit - found.size())
-                        .forEachOrdered(found::add);
+            active.values().forEach(ofId -> ofId.removeIf(seeker -> seeker.toMs() < info.firstStampMs()));
+            if (active.values().removeIf(List::isEmpty) || changed) {
+                hashes = hashesOf(active.keySet());
+            }
+            if (hashes.length > 0 && info.attempts() > 0) {
+                offer(index, locator(index).matches(hashes, clicksOnly), active);
             }
         }
+    }
+
+    /** Takes the seekers that are done out of their lists. */
+    private void offer(int index, List<Match> matches, Map<String, List<Seeker>> active) {
+        int idsLeft = active.size();
+        for (int from = 0; from < matches.size() && idsLeft > 0; from += READ_ROWS) {
+            Set<String> offered = new HashSet<>();
+            for (StoredAttempt stored :
+                    read(index, matches.subList(from, Math.min(matches.size(), from + READ_ROWS)))) {
+                for (Seeker seeker : active.getOrDefault(stored.attempt().clickId(), List.of())) {
+                    if (stored.stampMs() >= seeker.fromMs() && stored.stampMs() <= seeker.toMs()) {
+                        seeker.take(stored);
+                        offered.add(seeker.clickId());
+                    }
+                }
+            }
+            for (String clickId : offered) {
+                List<Seeker> ofId = Objects.requireNonNull(active.get(clickId));
+                ofId.removeIf(Seeker::isDone);
+                idsLeft -= ofId.isEmpty() ? 1 : 0;
+            }
+        }
+    }
+
+    @Override
+    public @Nullable StoredAttempt clickOf(StoredAttempt duplicate) {
+        String clickId = duplicate.attempt().clickId();
+        long[] hashes = {hashOf(clickId)};
+        for (int index = indexOf(duplicate.position()); index >= 0; index--) {
+            for (StoredAttempt click :
+                    read(index, locator(index).matches(hashes, true)).reversed()) {
+                if (click.position() < duplicate.position()
+                        && click.attempt().clickId().equals(clickId)) {
+                    return click;
+                }
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public Map<Long, VerdictRow> verdictsAt(Collection<Long> positions) {
+        Map<Long, VerdictRow> found = new HashMap<>();
+        Map<Integer, List<Long>> bySegment = positions.stream().sorted().collect(groupingBy(this::indexOf));
+        bySegment.remove(-1);
+        bySegment.forEach((index, rising) -> {
+            SegmentInfo info = info(index);
+            BufferedRows rows = rows(index);
+            LongFunction<VerdictRow> reader =
+                    rows == null ? archive.open(info.number())::verdictAt : rows::verdictRowAt;
+            rising.stream()
+                    .filter(position -> position < info.endPosition())
+                    .forEachOrdered(position -> found.put(position, reader.apply(position)));
+        });
         return found;
+    }
+
+    /** Of the last segment that starts at or before the position; -1 if that is no longer kept. */
+    private int indexOf(long position) {
+        int low = 0;
+        for (int high = segments(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (info(middle).firstPosition() <= position) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low - 1;
+    }
+
+    private long[] hashesOf(Set<String> clickIds) {
+        return clickIds.stream().mapToLong(this::hashOf).sorted().distinct().toArray();
     }
 
     @Override
     public List<StoredAttempt> clicksBefore(long position, long fromEventMs, long toEventMs, Set<String> clickIds) {
-        long[] hashes =
-                clickIds.stream().mapToLong(this::hashOf).sorted().distinct().toArray();
+        long[] hashes = hashesOf(clickIds);
         List<StoredAttempt> found = new ArrayList<>();
         for (int index = 0;
                 index < segments() && info(index).firstPosition() < position && hashes.length > 0;

@@ -139,11 +139,7 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
         return rows == null
                 ? archive.open(stretch.info().number())
                         .verdicts(stretch.fromPosition(), stretch.endPosition(), stretch.limit())
-                : scan(
-                        stretch,
-                        (position, row) -> rows.isVerdict(row)
-                                ? new VerdictRow(position, rows.stampAt(row), rows.verdictAt(row))
-                                : null);
+                : scan(stretch, (position, row) -> rows.isVerdict(row) ? rows.verdictRowAt(position) : null);
     }
 
     private static <T> Found<T> scan(Stretch stretch, Picker<T> picker) {

@@ -6,6 +6,7 @@ import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
@@ -31,6 +32,10 @@ class ClickShardPropertyTest {
     private LoneShard shard;
     private CountingModel model;
     private BorderTraffic traffic;
+
+    /** So many are still to be given under version 1 of the rules, as before an upgrade. */
+    private int oldVerdicts;
+
     private long nowMs = LoneShard.START_MS;
 
     static IntStream seeds() {
@@ -97,6 +102,7 @@ class ClickShardPropertyTest {
         String zone = List.of("UTC", "America/New_York", "Asia/Kathmandu").get(random.nextInt(3));
         ClusterSpec.Salting salting = List.of(ClusterSpec.Salting.values()).get(random.nextInt(3));
         ClusterSpec spec = LoneShard.spec(true, zone, salting, 4 + random.nextInt(60));
+        oldVerdicts = seed % 3 == 0 ? random.nextInt(STEPS) : 0;
         shard = new LoneShard(spec);
         model = new CountingModel(spec.calendar());
         traffic = new BorderTraffic(random, spec.calendar(), 2 + random.nextInt(12));
@@ -118,8 +124,9 @@ class ClickShardPropertyTest {
                 assertThat(shard.store(attempts)).as("%s", List.of(attempts)).isEqualTo(expected);
             }
             default -> {
-                Verdict[] verdicts =
-                        Stream.generate(traffic::verdict).limit(count).toArray(Verdict[]::new);
+                Verdict[] verdicts = Stream.generate(() -> traffic.verdict(oldVerdicts-- > 0 ? 1 : ClickRules.VERSION))
+                        .limit(count)
+                        .toArray(Verdict[]::new);
                 List<ItemStatus> expected =
                         Stream.of(verdicts).map(sent -> model.add(sent, nowMs)).toList();
                 assertThat(shard.store(verdicts)).as("%s", List.of(verdicts)).isEqualTo(expected);

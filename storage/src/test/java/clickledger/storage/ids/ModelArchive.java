@@ -72,6 +72,14 @@ final class ModelArchive implements ArchivedRows {
 
     private record Content(Map<Long, Row> attempts, List<VerdictRow> verdicts) implements Reader {
         @Override
+        public VerdictRow verdictAt(long position) {
+            return verdicts.stream()
+                    .filter(row -> row.position() == position)
+                    .findAny()
+                    .orElseThrow();
+        }
+
+        @Override
         public Row attemptAt(long position) {
             return attempts.get(position);
         }

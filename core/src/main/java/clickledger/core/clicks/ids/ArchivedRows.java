@@ -25,6 +25,8 @@ public interface ArchivedRows {
     interface Reader {
         Row attemptAt(long position);
 
+        VerdictRow verdictAt(long position);
+
         String idAt(long position);
 
         long stampAt(long position);

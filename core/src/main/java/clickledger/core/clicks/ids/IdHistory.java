@@ -1,13 +1,39 @@
 package clickledger.core.clicks.ids;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** All that a shard had stored at one moment, as far back as is kept. It reads files, so use it off the loop. */
 public interface IdHistory {
     /** An id and an event time name at most one click. */
     record ClickKey(String clickId, long eventTimeMs) {}
+
+    /** Wants the attempts of one id that were stamped from {@code fromMs} to {@code toMs}, inclusive. */
+    interface Seeker {
+        String clickId();
+
+        long fromMs();
+
+        long toMs();
+
+        /** Called in the order of the log, and perhaps a few more times after it {@link #isDone is done}. */
+        void take(StoredAttempt attempt);
+
+        boolean isDone();
+    }
+
+    /** Gives each seeker its attempts, invalid ones too, or only its clicks. The seekers share each segment's reads. */
+    void sweep(List<? extends Seeker> seekers, boolean clicksOnly);
+
+    /** The click that a duplicate repeats, unless that is no longer kept. It goes back a segment at a time. */
+    @Nullable
+    StoredAttempt clickOf(StoredAttempt duplicate);
+
+    /** The verdicts at these positions, as far as they are still kept. */
+    Map<Long, VerdictRow> verdictsAt(Collection<Long> positions);
 
     /** The clicks of some event times that have one of these ids, and were stored before a position. */
     List<StoredAttempt> clicksBefore(long position, long fromEventMs, long toEventMs, Set<String> clickIds);

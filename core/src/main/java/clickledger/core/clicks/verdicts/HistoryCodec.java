@@ -1,166 +1,225 @@
 package clickledger.core.clicks.verdicts;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import clickledger.core.clicks.verdicts.VerdictKey.State;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored form of a {@link VerdictHistory}: its stamp, then the void clicks, the keys and the verdicts to tell,
- * each list after its length. Times are stored as ages, which are short. The file that holds it has the version.
+ * The stored form of a {@link VerdictHistory}: a zero, its stamp, then the clicks, the keys and the verdicts to tell, each
+ * list after its length. Times are stored as ages and positions as steps, which are short. A {@link Version1History}
+ * starts with its stamp, which is never zero.
  */
 final class HistoryCodec {
-    private static final int RETRACTION = 1;
-    private static final int HAS_REASON = 2;
+    private static final List<State> STATES = List.of(State.WITHDRAWN, State.WAITING, State.STANDING);
+    private static final int STATE_MASK = 3;
     private static final int HAS_EVENT_TIME = 4;
-    private static final int STATUS_SHIFT = 3;
-    private static final int STATUS_MASK = 7;
-    private static final int HAS_FOUND = 1 << 6;
-    private static final int HAS_PUBLIC_REASON = 1 << 7;
+    private static final int TAKES_ANY_CLICK = 8;
 
-    /** A key's void is in one of these states, or else keeps void the click whose number is added to the last. */
-    private static final int IDLE = 0;
-
-    private static final int WAITING = 1;
-    private static final int FIRST_TARGET = 2;
+    private static final int STATUS_MASK = 15;
+    private static final int TOOK_EFFECT_LATER = 16;
+    private static final int WITHDRAWN = 32;
+    private static final int WAITED_UNTOLD = 64;
 
     private HistoryCodec() {}
 
-    static byte[] encode(VerdictHistory history, long stampMs) {
-        ByteWriter out = new ByteWriter(128);
-        out.writeSigned(stampMs);
-        out.writeUnsigned(history.standing.size());
-        history.standing.forEach((click, voids) -> {
-            out.writeUnsigned(click.advertiserId());
-            out.writeUnsigned(click.adId());
-            out.writeSigned(stampMs - click.eventTimeMs());
-            out.writeUnsigned(click.costMicros());
-            out.writeUnsigned(voids);
-        });
-        List<Charge> clicks = List.copyOf(history.standing.keySet());
-        Map<String, Integer> keyNumbers = new HashMap<>();
-        out.writeUnsigned(history.keys.size());
-        history.keys.forEach((verdictId, key) -> {
-            keyNumbers.put(verdictId, keyNumbers.size());
-            writeText(out, verdictId);
-            writeAge(out, key.lastVoidMs, stampMs);
-            writeAge(out, key.lastRetractionMs, stampMs);
-            writeAge(out, key.voidMs, stampMs);
-            int idle = key.waiting ? WAITING : IDLE;
-            out.writeUnsigned(key.target == null ? idle : FIRST_TARGET + clicks.indexOf(key.target));
-        });
-        out.writeUnsigned(history.told.size());
-        for (AnsweredVerdict told : history.told) {
-            out.writeUnsigned(keyNumbers.getOrDefault(told.verdict().verdictId(), 0));
-            writeTold(out, told, stampMs);
-        }
-        return out.toArray();
+    static byte[] encode(History history, long stampMs) {
+        return switch (history) {
+            case Version1History old -> Version1Codec.encode(old, stampMs);
+            case VerdictHistory current -> new Writer(current, stampMs).write();
+        };
     }
 
-    /** A history that has outlived the store's retention reads as empty, whether or not its file is gone yet. */
-    static VerdictHistory decode(String clickId, byte @Nullable [] stored, long nowMs) {
-        VerdictHistory history = new VerdictHistory();
+    /** Null if there is none. One that has outlived the store's retention is none, whether or not its file is gone yet. */
+    static @Nullable History decode(String clickId, byte @Nullable [] stored, long nowMs) {
         if (stored == null) {
-            return history;
+            return null;
         }
-        ByteReader in = new ByteReader(stored);
+        if (stored[0] != 0) {
+            return Version1Codec.decode(clickId, stored, nowMs);
+        }
+        ByteReader in = new ByteReader(stored, 1, stored.length);
         long stampMs = in.readSigned();
-        if (nowMs - stampMs > VerdictStore.RETENTION_MS) {
+        return nowMs - stampMs > VerdictStore.RETENTION_MS ? null : new Reader(in, stampMs).read();
+    }
+
+    static void writeAgeOf(ByteWriter out, long timeMs, long stampMs) {
+        out.writeUnsigned(timeMs == VerdictKey.NEVER ? 0 : 1 + stampMs - timeMs);
+    }
+
+    static long readAge(ByteReader in, long stampMs) {
+        long age = in.readUnsigned();
+        return age == 0 ? VerdictKey.NEVER : 1 + stampMs - age;
+    }
+
+    private static final class Writer {
+        private final ByteWriter out = new ByteWriter(96);
+        private final VerdictHistory history;
+        private final long stampMs;
+        private final List<Charge> clicks;
+
+        Writer(VerdictHistory history, long stampMs) {
+            this.history = history;
+            this.stampMs = stampMs;
+            Set<Charge> named = new LinkedHashSet<>(history.standing.keySet());
+            history.keys.values().stream()
+                    .map(key -> key.click)
+                    .filter(Objects::nonNull)
+                    .forEach(named::add);
+            history.told.stream()
+                    .map(ToldVerdict::click)
+                    .filter(Objects::nonNull)
+                    .forEach(named::add);
+            clicks = List.copyOf(named);
+        }
+
+        byte[] write() {
+            out.writeByte(0);
+            out.writeSigned(stampMs);
+            writeAge(history.shedMs);
+            out.writeUnsigned(clicks.size());
+            for (Charge click : clicks) {
+                out.writeUnsigned(click.advertiserId());
+                out.writeUnsigned(click.adId());
+                out.writeSigned(stampMs - click.eventTimeMs());
+                out.writeUnsigned(click.costMicros());
+                out.writeUnsigned(history.standing.getOrDefault(click, 0L));
+            }
+            out.writeUnsigned(history.keys.size());
+            history.keys.forEach(this::writeKey);
+            out.writeUnsigned(history.told.size());
+            Moment previous = new Moment(0, stampMs);
+            for (ToldVerdict told : history.told) {
+                writeTold(told, previous);
+                previous = told.stored();
+            }
+            return out.toArray();
+        }
+
+        private void writeKey(UUID id, VerdictKey key) {
+            int at = out.extend(2 * Long.BYTES);
+            ByteBuffer.wrap(out.array(), at, 2 * Long.BYTES)
+                    .putLong(id.getMostSignificantBits())
+                    .putLong(id.getLeastSignificantBits());
+            out.writeByte(STATES.indexOf(key.state)
+                    | (key.eventTimeMs == null ? 0 : HAS_EVENT_TIME)
+                    | (key.takesAnyClick ? TAKES_ANY_CLICK : 0));
+            writeAge(key.lastVoidMs);
+            writeAge(key.lastRetractionMs);
+            writeAge(key.voidMs);
+            out.writeUnsigned(key.voidPosition);
+            if (key.eventTimeMs != null) {
+                out.writeSigned(stampMs - key.eventTimeMs);
+            }
+            out.writeUnsigned(Objects.requireNonNullElse(key.advertiserId, 0L));
+            writeClick(key.click);
+        }
+
+        private void writeTold(ToldVerdict told, Moment previous) {
+            Moment later = told.stored().equals(told.tookEffect()) ? null : told.tookEffect();
+            out.writeByte(told.status().code()
+                    | (later == null ? 0 : TOOK_EFFECT_LATER)
+                    | (told.withdrawn() == null ? 0 : WITHDRAWN)
+                    | (told.waitedUntold() ? WAITED_UNTOLD : 0));
+            writeStep(previous, told.stored());
+            writeClick(told.click());
+            writeStep(told.stored(), later);
+            writeStep(told.stored(), told.withdrawn());
+        }
+
+        private void writeStep(Moment from, @Nullable Moment to) {
+            if (to != null) {
+                out.writeUnsigned(to.position() - from.position());
+                out.writeSigned(to.stampMs() - from.stampMs());
+            }
+        }
+
+        private void writeClick(@Nullable Charge click) {
+            out.writeUnsigned(click == null ? 0 : 1 + clicks.indexOf(click));
+        }
+
+        private void writeAge(long timeMs) {
+            writeAgeOf(out, timeMs, stampMs);
+        }
+    }
+
+    private static final class Reader {
+        private final ByteReader in;
+        private final long stampMs;
+        private final List<Charge> clicks = new ArrayList<>();
+
+        Reader(ByteReader in, long stampMs) {
+            this.in = in;
+            this.stampMs = stampMs;
+        }
+
+        VerdictHistory read() {
+            VerdictHistory history = new VerdictHistory();
+            history.shedMs = readAge(in, stampMs);
+            for (long left = in.readUnsigned(); left > 0; left--) {
+                clicks.add(
+                        new Charge(in.readUnsigned(), in.readUnsigned(), stampMs - in.readSigned(), in.readUnsigned()));
+                long voids = in.readUnsigned();
+                if (voids > 0) {
+                    history.standing.put(clicks.getLast(), voids);
+                }
+            }
+            for (long left = in.readUnsigned(); left > 0; left--) {
+                ByteBuffer id = ByteBuffer.wrap(in.array(), in.position(), 2 * Long.BYTES);
+                in.seek(id.limit());
+                readKey(history.key(new UUID(id.getLong(), id.getLong())));
+            }
+            Moment previous = new Moment(0, stampMs);
+            for (long left = in.readUnsigned(); left > 0; left--) {
+                history.told.add(readTold(previous));
+                previous = history.told.getLast().stored();
+            }
             return history;
         }
-        for (long left = in.readUnsigned(); left > 0; left--) {
-            Charge click =
-                    new Charge(in.readUnsigned(), in.readUnsigned(), stampMs - in.readSigned(), in.readUnsigned());
-            history.standing.put(click, in.readUnsigned());
-        }
-        List<Charge> clicks = List.copyOf(history.standing.keySet());
-        List<String> verdictIds = new ArrayList<>();
-        for (long left = in.readUnsigned(); left > 0; left--) {
-            verdictIds.add(readText(in));
-            VerdictHistory.Key key = new VerdictHistory.Key();
+
+        private void readKey(VerdictKey key) {
+            int flags = in.readByte();
+            key.state = STATES.get(flags & STATE_MASK);
+            key.takesAnyClick = (flags & TAKES_ANY_CLICK) != 0;
             key.lastVoidMs = readAge(in, stampMs);
             key.lastRetractionMs = readAge(in, stampMs);
             key.voidMs = readAge(in, stampMs);
-            int state = (int) in.readUnsigned();
-            key.waiting = state == WAITING;
-            key.target = state < FIRST_TARGET ? null : clicks.get(state - FIRST_TARGET);
-            history.keys.put(verdictIds.getLast(), key);
+            key.voidPosition = in.readUnsigned();
+            key.eventTimeMs = (flags & HAS_EVENT_TIME) == 0 ? null : stampMs - in.readSigned();
+            long advertiserId = in.readUnsigned();
+            key.advertiserId = advertiserId == 0 ? null : advertiserId;
+            key.click = readClick();
         }
-        for (long left = in.readUnsigned(); left > 0; left--) {
-            history.told.add(readTold(in, verdictIds.get((int) in.readUnsigned()), clickId, stampMs));
+
+        private ToldVerdict readTold(Moment previous) {
+            int flags = in.readByte();
+            Moment stored = readStep(previous);
+            Charge click = readClick();
+            Moment tookEffect = (flags & TOOK_EFFECT_LATER) == 0 ? stored : readStep(stored);
+            return new ToldVerdict(
+                    stored,
+                    ItemStatus.of(flags & STATUS_MASK),
+                    click,
+                    click == null ? null : tookEffect,
+                    (flags & WITHDRAWN) == 0 ? null : readStep(stored),
+                    (flags & WAITED_UNTOLD) != 0);
         }
-        return history;
-    }
 
-    private static void writeTold(ByteWriter out, AnsweredVerdict told, long stampMs) {
-        Verdict verdict = told.verdict();
-        String reason = verdict.reason();
-        String publicReason = verdict.publicReason();
-        Long eventTimeMs = verdict.eventTimeMs();
-        out.writeByte((verdict.action() == Verdict.Action.RETRACT ? RETRACTION : 0)
-                | (reason == null ? 0 : HAS_REASON)
-                | (eventTimeMs == null ? 0 : HAS_EVENT_TIME)
-                | (told.foundMs() == null ? 0 : HAS_FOUND)
-                | (publicReason == null ? 0 : HAS_PUBLIC_REASON)
-                | told.status().code() << STATUS_SHIFT);
-        if (reason != null) {
-            writeText(out, reason);
+        private Moment readStep(Moment from) {
+            return new Moment(from.position() + in.readUnsigned(), from.stampMs() + in.readSigned());
         }
-        if (eventTimeMs != null) {
-            out.writeSigned(stampMs - eventTimeMs);
+
+        private @Nullable Charge readClick() {
+            int number = (int) in.readUnsigned();
+            return number == 0 ? null : clicks.get(number - 1);
         }
-        if (publicReason != null) {
-            writeText(out, publicReason);
-        }
-        writeText(out, verdict.author());
-        writeAge(out, told.stampMs(), stampMs);
-        out.writeUnsigned(told.position());
-        if (told.foundMs() != null) {
-            out.writeSigned(stampMs - told.foundMs());
-        }
-    }
-
-    private static AnsweredVerdict readTold(ByteReader in, String verdictId, String clickId, long stampMs) {
-        int flags = in.readByte();
-        Verdict.Action action = (flags & RETRACTION) == 0 ? Verdict.Action.VOID : Verdict.Action.RETRACT;
-        String reason = (flags & HAS_REASON) == 0 ? null : readText(in);
-        Long eventTimeMs = (flags & HAS_EVENT_TIME) == 0 ? null : stampMs - in.readSigned();
-        String publicReason = (flags & HAS_PUBLIC_REASON) == 0 ? null : readText(in);
-        Verdict verdict =
-                new Verdict(verdictId, clickId, action, reason, eventTimeMs, readText(in), null, publicReason, 1);
-        return new AnsweredVerdict(
-                verdict,
-                readAge(in, stampMs),
-                in.readUnsigned(),
-                ItemStatus.of(flags >> STATUS_SHIFT & STATUS_MASK),
-                (flags & HAS_FOUND) == 0 ? null : stampMs - in.readSigned());
-    }
-
-    private static void writeAge(ByteWriter out, long timeMs, long stampMs) {
-        out.writeUnsigned(timeMs == VerdictHistory.NEVER ? 0 : 1 + stampMs - timeMs);
-    }
-
-    private static long readAge(ByteReader in, long stampMs) {
-        long age = in.readUnsigned();
-        return age == 0 ? VerdictHistory.NEVER : 1 + stampMs - age;
-    }
-
-    private static void writeText(ByteWriter out, String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        out.writeUnsigned(bytes.length);
-        out.write(bytes, 0, bytes.length);
-    }
-
-    private static String readText(ByteReader in) {
-        int length = (int) in.readUnsigned();
-        in.seek(in.position() + length);
-        return new String(in.array(), in.position() - length, length, UTF_8);
     }
 }

@@ -1,130 +1,184 @@
 package clickledger.core.clicks.verdicts;
 
-import static clickledger.core.model.ClickRules.VERDICT_REACH_MS;
-import static clickledger.core.model.ClickRules.VOID_WAIT_MS;
+import static clickledger.core.model.ClickRules.HORIZON_MS;
 
+import clickledger.core.clicks.verdicts.VerdictKey.State;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
 
-/** The verdicts on one click id, and the rules that decide what the next one does. */
-final class VerdictHistory {
-    /** The stamp of something that never happened. */
-    static final long NEVER = Long.MIN_VALUE / 2;
+/**
+ * The verdicts on one click id, and the rules that decide what the next one does. It is read and written whole for each
+ * verdict, so it holds no text, and each of its parts has a bound.
+ */
+final class VerdictHistory implements History {
+    /** Repeats and rejected verdicts may fill half of it, so that they don't hide a later change. */
+    static final int MAX_TOLD = 200;
 
-    /** A sender that repeats one verdict for ever must not grow the history for ever. The archive has them all. */
-    static final int MAX_TOLD = 1000;
+    /** A void reaches back to its click, and is retracted within its own reach, and that is explained for as long. */
+    private static final long KEPT_MS = 3 * ClickRules.KEY_MEMORY_MS;
 
-    /** What is known of one verdict id. */
-    static final class Key {
-        long lastVoidMs = NEVER;
-        long lastRetractionMs = NEVER;
+    private static final int MAX_IDLE_KEYS = 4;
 
-        /** The stamp of the latest void that was no duplicate. The fields below describe that void. */
-        long voidMs = NEVER;
-
-        boolean waiting;
-
-        /** The click that it keeps void. */
-        @Nullable
-        Charge target;
-    }
-
-    final Map<String, Key> keys = new LinkedHashMap<>();
+    /** All that wait, and a few others. The rest are {@link #shedKeys shed}. */
+    final Map<UUID, VerdictKey> keys = new LinkedHashMap<>();
 
     /** How many voids stand on each void click. A void too old to be retracted still counts, though its key moved on. */
     final Map<Charge, Long> standing = new LinkedHashMap<>();
 
     /** The first verdicts, for the click's story. */
-    final List<AnsweredVerdict> told = new ArrayList<>();
+    final List<ToldVerdict> told = new ArrayList<>();
 
-    /** {@link #waitingSinceMs} as the store last heard it. */
-    long storedWaitingSinceMs = VerdictStore.NOT_WAITING;
+    /** When a key was last shed. */
+    long shedMs = VerdictKey.NEVER;
 
-    ItemStatus addVoid(String verdictId, long stampMs, @Nullable Charge found, VoidChanges changes) {
-        Key key = keys.computeIfAbsent(verdictId, _ -> new Key());
-        boolean duplicate = inReach(key.lastVoidMs, stampMs);
+    VerdictKey key(UUID id) {
+        return keys.computeIfAbsent(id, _ -> new VerdictKey());
+    }
+
+    ItemStatus addVoid(VerdictKey key, Verdict verdict, Moment now, List<Candidate> candidates, VoidChanges changes) {
+        if (key.holdsVoidAt(now.stampMs())) {
+            return tell(now, repeatVoid(key, verdict, now.stampMs()), false);
+        }
+        boolean retracted = key.holdsRetractionAt(now.stampMs());
+        List<Charge> named = retracted ? List.of() : Candidate.named(verdict, now.stampMs(), candidates);
+        if (named.size() > 1) {
+            return tell(now, ItemStatus.AMBIGUOUS, false);
+        }
+        key.lastVoidMs = now.stampMs();
+        key.voidMs = now.stampMs();
+        key.voidPosition = now.position();
+        key.eventTimeMs = verdict.eventTimeMs();
+        key.advertiserId = verdict.advertiserId();
+        key.takesAnyClick = false;
+        key.click = null;
+        if (retracted) {
+            key.state = State.WITHDRAWN;
+            return tell(now, ItemStatus.RETRACTED, false);
+        }
+        if (named.isEmpty()) {
+            key.state = State.WAITING;
+            Candidate.allowed(verdict, now.stampMs(), candidates).forEach(latest -> key.click = latest.click());
+            return tell(now, ItemStatus.PENDING, true);
+        }
+        tell(now, ItemStatus.ACCEPTED, true);
+        stand(key, named.getFirst(), now, changes);
+        return ItemStatus.ACCEPTED;
+    }
+
+    private static ItemStatus repeatVoid(VerdictKey key, Verdict verdict, long stampMs) {
+        if (!Objects.equals(key.eventTimeMs, verdict.eventTimeMs())) {
+            return ItemStatus.OTHER_TIME;
+        }
+        if (!Objects.equals(key.advertiserId, verdict.advertiserId())) {
+            return ItemStatus.OTHER_ADVERTISER;
+        }
         key.lastVoidMs = stampMs;
-        if (duplicate) {
-            return ItemStatus.DUPLICATE;
-        }
-        key.voidMs = stampMs;
-        key.waiting = false;
-        key.target = null;
-        if (inReach(key.lastRetractionMs, stampMs)) {
-            return ItemStatus.ACCEPTED;
-        }
-        if (found == null) {
-            key.waiting = true;
-            return ItemStatus.PENDING;
-        }
-        stand(key, found, changes);
-        return ItemStatus.ACCEPTED;
+        return switch (key.state) {
+            case WITHDRAWN -> ItemStatus.RETRACTED;
+            case WAITING -> ItemStatus.UNMATCHED;
+            case STANDING -> ItemStatus.DUPLICATE;
+        };
     }
 
-    ItemStatus addRetraction(String verdictId, long stampMs, VoidChanges changes) {
-        Key key = keys.computeIfAbsent(verdictId, _ -> new Key());
-        boolean duplicate = inReach(key.lastRetractionMs, stampMs);
-        key.lastRetractionMs = stampMs;
+    ItemStatus addRetraction(VerdictKey key, Moment now, VoidChanges changes) {
+        boolean duplicate = key.holdsRetractionAt(now.stampMs());
+        key.lastRetractionMs = now.stampMs();
         if (duplicate) {
-            return ItemStatus.DUPLICATE;
+            boolean withdrew = key.holdsVoidAt(now.stampMs()) && key.state == State.WITHDRAWN;
+            return tell(now, withdrew ? ItemStatus.DUPLICATE : ItemStatus.UNMATCHED, false);
         }
-        if (!inReach(key.voidMs, stampMs)) {
-            return ItemStatus.PENDING;
+        if (!key.isRetractableAt(now.stampMs())) {
+            return tell(now, ItemStatus.PENDING, false);
         }
-        Charge target = key.target;
-        key.waiting = false;
-        key.target = null;
-        if (target != null && standing.computeIfPresent(target, (_, voids) -> voids == 1 ? null : voids - 1) == null) {
-            changes.reinstated(target);
+        Charge click = key.state == State.STANDING ? key.click : null;
+        key.state = State.WITHDRAWN;
+        key.click = null;
+        retell(key, voided -> voided.withdrawnAt(now));
+        if (click != null && standing.computeIfPresent(click, (_, voids) -> voids == 1 ? null : voids - 1) == null) {
+            changes.reinstated(click);
         }
-        return ItemStatus.ACCEPTED;
+        return tell(now, ItemStatus.ACCEPTED, true);
     }
 
-    /** Lets the waiting voids take effect on a new click, and tells whether there were any. */
-    boolean addClick(Charge click, long stampMs, VoidChanges changes) {
-        boolean matched = false;
-        for (Key key : keys.values()) {
-            if (key.waiting && stampMs - key.voidMs <= VOID_WAIT_MS) {
-                key.waiting = false;
-                stand(key, click, changes);
-                matched = true;
+    @Override
+    public boolean addAttempt(Charge attempt, boolean isClick, Moment now, VoidChanges changes) {
+        boolean changed = false;
+        for (VerdictKey key : keys.values()) {
+            if (key.isWaitingAt(now.stampMs())) {
+                if (isClick) {
+                    key.click = Candidate.mayName(key.voidMs, key.advertiserId, attempt) ? attempt : null;
+                    changed = true;
+                }
+                boolean isNear = key.takesAnyClick
+                        || key.eventTimeMs == null
+                        || Math.abs(key.eventTimeMs - attempt.eventTimeMs()) <= HORIZON_MS;
+                if (key.click != null && isNear) {
+                    stand(key, key.click, now, changes);
+                    changed = true;
+                }
             }
         }
-        return matched;
+        return changed;
     }
 
-    void tell(Verdict verdict, long stampMs, long position, ItemStatus status) {
-        if (told.size() < MAX_TOLD) {
-            Key key = keys.get(verdict.verdictId());
-            Charge found = key != null && status == ItemStatus.ACCEPTED ? key.target : null;
-            told.add(new AnsweredVerdict(
-                    verdict, stampMs, position, status, found == null ? null : found.eventTimeMs()));
+    @Override
+    public long waitingSinceMs() {
+        return keys.values().stream()
+                .filter(key -> key.state == State.WAITING)
+                .mapToLong(key -> key.voidMs)
+                .reduce(VerdictStore.NOT_WAITING, Math::max);
+    }
+
+    @Override
+    public VerdictHistory upgraded() {
+        return this;
+    }
+
+    /** Forgets what no rule or reader can ask for any more, and gives up the keys that are to be stored apart. */
+    Map<UUID, VerdictKey> shedKeys(long stampMs) {
+        keys.values().removeIf(key -> !key.holdsVoidAt(stampMs) && !key.holdsRetractionAt(stampMs));
+        standing.keySet().removeIf(click -> stampMs - click.eventTimeMs() > KEPT_MS);
+        told.removeIf(verdict -> stampMs - verdict.stored().stampMs() > KEPT_MS);
+        if (keys.size() <= MAX_IDLE_KEYS) {
+            return Map.of();
         }
-    }
-
-    long waitingSinceMs() {
-        long sinceMs = VerdictStore.NOT_WAITING;
-        for (Key key : keys.values()) {
-            if (key.waiting) {
-                sinceMs = Math.max(sinceMs, key.voidMs);
-            }
+        Map<UUID, VerdictKey> shed = new LinkedHashMap<>();
+        keys.entrySet().stream()
+                .filter(entry -> !entry.getValue().isWaitingAt(stampMs))
+                .skip(MAX_IDLE_KEYS)
+                .forEachOrdered(entry -> shed.put(entry.getKey(), entry.getValue()));
+        if (keys.keySet().removeAll(shed.keySet())) {
+            shedMs = stampMs;
         }
-        return sinceMs;
+        return shed;
     }
 
-    private void stand(Key key, Charge click, VoidChanges changes) {
-        key.target = click;
+    private void stand(VerdictKey key, Charge click, Moment now, VoidChanges changes) {
+        key.state = State.STANDING;
+        key.click = click;
+        retell(key, voided -> voided.standingOn(click, now));
         if (standing.merge(click, 1L, Long::sum) == 1) {
             changes.voided(click);
         }
     }
 
-    private static boolean inReach(long earlierMs, long stampMs) {
-        return stampMs - earlierMs <= VERDICT_REACH_MS;
+    private ItemStatus tell(Moment now, ItemStatus status, boolean mayChangeClick) {
+        if (told.size() < (mayChangeClick ? MAX_TOLD : MAX_TOLD / 2)) {
+            told.add(new ToldVerdict(now, status, null, null, null, false));
+        }
+        return status;
+    }
+
+    private void retell(VerdictKey key, UnaryOperator<ToldVerdict> change) {
+        Moment stored = new Moment(key.voidPosition, key.voidMs);
+        told.replaceAll(verdict -> verdict.stored().equals(stored) ? change.apply(verdict) : verdict);
     }
 }

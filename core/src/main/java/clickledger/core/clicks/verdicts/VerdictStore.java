@@ -1,6 +1,7 @@
 package clickledger.core.clicks.verdicts;
 
 import clickledger.core.io.FileRef;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.ReplicaContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * #RETENTION_MS} after it was put. Every method is called on the replica's loop.
  */
 public interface VerdictStore {
-    /** Longer than any rule looks back, so it doesn't matter when a replica drops an older value. */
-    long RETENTION_MS = 62 * 86_400_000L;
+    /** No rule looks back further, so it doesn't matter when a replica drops an older value. */
+    long RETENTION_MS = ClickRules.KEY_MEMORY_MS;
 
     /** The {@code waitingSinceMs} of an id that has no waiting void. */
     long NOT_WAITING = -1;

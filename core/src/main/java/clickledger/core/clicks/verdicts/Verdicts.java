@@ -1,98 +1,205 @@
 package clickledger.core.clicks.verdicts;
 
-import clickledger.core.model.Attempt;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import clickledger.core.io.Sha256;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
-import java.util.function.Predicate;
+import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Applies verdicts, and new clicks, to the histories in a {@link VerdictStore}. It is deterministic. */
+/** Applies verdicts, and valid attempts, to the histories in a {@link VerdictStore}. It is deterministic. */
 public final class Verdicts {
-    /** The verdicts on an id, and its clicks that are void now. */
-    public record Story(List<AnsweredVerdict> verdicts, List<Charge> voidClicks) {}
+    /** Bounds the memory of one log entry, and still lets many rows of one id share a decoding. */
+    private static final int MAX_OPEN_HISTORIES = 64;
+
+    /** A decoded history, which is null while the id has none. */
+    private static final class Open {
+        final long storedWaitingSinceMs;
+
+        @Nullable
+        History history;
+
+        boolean changed;
+
+        Open(@Nullable History history) {
+            this.history = history;
+            storedWaitingSinceMs = history == null ? VerdictStore.NOT_WAITING : history.waitingSinceMs();
+        }
+
+        VerdictHistory upgrade() {
+            VerdictHistory upgraded = history == null ? new VerdictHistory() : history.upgraded();
+            history = upgraded;
+            return upgraded;
+        }
+    }
+
+    /** Tells what the stored verdicts mean for further ones, at one stamp. It changes nothing. */
+    public final class Outlook {
+        private final long stampMs;
+
+        private Outlook(long stampMs) {
+            this.stampMs = stampMs;
+        }
+
+        /** Whether a retraction would find a void with its key, withdrawn already or not. */
+        public boolean hasVoid(Verdict retraction) {
+            return keyOf(retraction).isRetractableAt(stampMs);
+        }
+
+        /** Whether a void would only repeat another, or follow its retraction. */
+        public boolean holdsKey(Verdict verdict) {
+            VerdictKey key = keyOf(verdict);
+            return key.holdsVoidAt(stampMs) || key.holdsRetractionAt(stampMs);
+        }
+
+        public long waitingVoids(String clickId) {
+            return read(clickId).keys.values().stream()
+                    .filter(key -> key.isWaitingAt(stampMs))
+                    .count();
+        }
+
+        private VerdictKey keyOf(Verdict verdict) {
+            return key(read(verdict.clickId()), verdict, stampMs);
+        }
+
+        private VerdictHistory read(String clickId) {
+            return new Open(HistoryCodec.decode(clickId, store.get(clickId), stampMs)).upgrade();
+        }
+    }
 
     private final VerdictStore store;
     private final VoidChanges changes;
 
-    /** The histories that the current log entry changed, so that many verdicts on one id encode it once. */
-    private Map<String, VerdictHistory> changed = new LinkedHashMap<>();
+    /** Least recently used first. */
+    private final SequencedMap<String, Open> open = new LinkedHashMap<>(16, 0.75f, true);
 
     public Verdicts(VerdictStore store, VoidChanges changes) {
         this.store = store;
         this.changes = changes;
     }
 
-    /** Applies a verdict. {@code click} is a void's click, if one is known. */
-    public ItemStatus add(Verdict verdict, long stampMs, long position, @Nullable Charge click) {
-        VerdictHistory history = changed.computeIfAbsent(verdict.clickId(), clickId -> load(clickId, stampMs));
-        ItemStatus status = switch (verdict.action()) {
-            case VOID -> history.addVoid(verdict.verdictId(), stampMs, click, changes);
-            case RETRACT -> history.addRetraction(verdict.verdictId(), stampMs, changes);
+    /** Applies a verdict by the rules of its own version. Call {@link #commit} before the stamp moves. */
+    public ItemStatus add(Verdict verdict, Moment now, List<Candidate> candidates) {
+        Open id = open(verdict.clickId(), now.stampMs());
+        id.changed = true;
+        if (verdict.rulesVersion() == 1 && id.history == null) {
+            id.history = new Version1History();
+        }
+        if (verdict.rulesVersion() == 1 && id.history instanceof Version1History old) {
+            return old.add(
+                    verdict,
+                    now,
+                    candidates.isEmpty() ? null : candidates.getFirst().click(),
+                    changes);
+        }
+        VerdictHistory history = id.upgrade();
+        VerdictKey key = key(history, verdict, now.stampMs());
+        return switch (verdict.action()) {
+            case VOID -> history.addVoid(key, verdict, now, candidates, changes);
+            case RETRACT -> history.addRetraction(key, now, changes);
         };
-        history.tell(verdict, stampMs, position, status);
-        return status;
     }
 
     /** Stores what {@link #add} changed. Call it before any other method. */
     public void commit(long stampMs) {
-        changed.forEach((clickId, history) -> put(clickId, history, stampMs));
-        changed = new LinkedHashMap<>();
-    }
-
-    /** Lets any voids that wait for these new clicks take effect. */
-    public void addClicks(AttemptColumns rows, IntPredicate isClick, long stampMs) {
-        if (store.anyWaiting(stampMs)) {
-            for (int row = 0; row < rows.size(); row++) {
-                if (store.mayBeWaiting(rows.array(), rows.start(row)) && isClick.test(row)) {
-                    addClick(rows, row, stampMs);
-                }
-            }
+        while (!open.isEmpty()) {
+            closeOldest(stampMs);
         }
     }
 
-    public Story story(String clickId, long stampMs) {
-        VerdictHistory history = load(clickId, stampMs);
-        return new Story(List.copyOf(history.told), List.copyOf(history.standing.keySet()));
+    /** Lets any voids that wait for these attempts take effect. {@code first} is that of the first row. */
+    public void addAttempts(AttemptColumns rows, IntFunction<ItemStatus> statuses, Moment first) {
+        if (store.anyWaiting(first.stampMs())) {
+            for (int row = 0; row < rows.size(); row++) {
+                if (store.mayBeWaiting(rows.array(), rows.start(row))) {
+                    addAttempt(rows, row, statuses.apply(row), new Moment(first.position() + row, first.stampMs()));
+                }
+            }
+            commit(first.stampMs());
+        }
     }
 
-    /** Tells on any thread whether a click is void now. */
-    public Predicate<Attempt> voidTest(long stampMs) {
+    public Outlook outlook(long stampMs) {
+        return new Outlook(stampMs);
+    }
+
+    /** Gives the story of a click id on any thread, as it is now or later. */
+    public Function<String, VerdictStory> reader(long stampMs) {
         VerdictStore.Reader reader = store.reader();
-        return click -> {
-            byte[] stored = reader.get(click.clickId());
-            return stored != null
-                    && HistoryCodec.decode(click.clickId(), stored, stampMs).standing.keySet().stream()
-                            .anyMatch(charge -> charge.eventTimeMs() == click.eventTimeMs());
+        return clickId -> {
+            History stored = HistoryCodec.decode(clickId, reader.get(clickId), stampMs);
+            if (stored == null) {
+                return VerdictStory.NONE;
+            }
+            VerdictHistory history = stored.upgraded();
+            return new VerdictStory(List.copyOf(history.told), List.copyOf(history.standing.keySet()));
         };
     }
 
-    private void addClick(AttemptColumns rows, int row, long stampMs) {
-        String clickId = ClickIds.unpack(rows.array(), rows.start(row));
-        VerdictHistory history = load(clickId, stampMs);
-        Charge click = new Charge(rows.advertiserId(row), rows.adId(row), rows.eventTimeMs(row), rows.costMicros(row));
-        if (history.addClick(click, stampMs, changes)) {
-            put(clickId, history, stampMs);
+    private void addAttempt(AttemptColumns rows, int row, ItemStatus status, Moment now) {
+        if (status == ItemStatus.ACCEPTED || status == ItemStatus.DUPLICATE) {
+            Open id = open(ClickIds.unpack(rows.array(), rows.start(row)), now.stampMs());
+            Charge attempt =
+                    new Charge(rows.advertiserId(row), rows.adId(row), rows.eventTimeMs(row), rows.costMicros(row));
+            id.changed |=
+                    id.history != null && id.history.addAttempt(attempt, status == ItemStatus.ACCEPTED, now, changes);
         }
     }
 
-    private VerdictHistory load(String clickId, long stampMs) {
-        VerdictHistory history = HistoryCodec.decode(clickId, store.get(clickId), stampMs);
-        history.storedWaitingSinceMs = history.waitingSinceMs();
-        return history;
+    private Open open(String clickId, long stampMs) {
+        if (open.size() > MAX_OPEN_HISTORIES) {
+            closeOldest(stampMs);
+        }
+        return open.computeIfAbsent(clickId, _ -> new Open(HistoryCodec.decode(clickId, store.get(clickId), stampMs)));
     }
 
-    private void put(String clickId, VerdictHistory history, long stampMs) {
-        store.put(
-                clickId,
-                HistoryCodec.encode(history, stampMs),
-                stampMs,
-                history.storedWaitingSinceMs,
-                history.waitingSinceMs());
+    private void closeOldest(long stampMs) {
+        Map.Entry<String, Open> oldest = open.pollFirstEntry();
+        Open id = oldest.getValue();
+        if (!id.changed || id.history == null) {
+            return;
+        }
+        if (id.history instanceof VerdictHistory history) {
+            history.shedKeys(stampMs).forEach((keyId, key) -> {
+                VerdictHistory alone = new VerdictHistory();
+                alone.keys.put(keyId, key);
+                byte[] value = HistoryCodec.encode(alone, stampMs);
+                store.put(
+                        shedName(oldest.getKey(), keyId),
+                        value,
+                        stampMs,
+                        VerdictStore.NOT_WAITING,
+                        VerdictStore.NOT_WAITING);
+            });
+        }
+        byte[] value = HistoryCodec.encode(id.history, stampMs);
+        store.put(oldest.getKey(), value, stampMs, id.storedWaitingSinceMs, id.history.waitingSinceMs());
+    }
+
+    /** Brings the verdict's key into the history: from where it was shed to, or else a new one. */
+    private VerdictKey key(VerdictHistory history, Verdict verdict, long stampMs) {
+        UUID keyId = VerdictKey.idOf(verdict.verdictId());
+        if (!history.keys.containsKey(keyId) && stampMs - history.shedMs <= ClickRules.KEY_MEMORY_MS) {
+            String name = shedName(verdict.clickId(), keyId);
+            if (HistoryCodec.decode(name, store.get(name), stampMs) instanceof VerdictHistory alone) {
+                history.keys.putAll(alone.keys);
+            }
+        }
+        return history.key(keyId);
+    }
+
+    /** A shed key is stored as the history of a name that no click id can have. */
+    private static String shedName(String clickId, UUID keyId) {
+        return "\n" + Sha256.hex(List.of((keyId + clickId).getBytes(US_ASCII))).substring(0, 32);
     }
 }

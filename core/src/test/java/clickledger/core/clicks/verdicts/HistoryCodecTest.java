@@ -5,43 +5,76 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HistoryCodecTest implements VoidChanges {
-    /** Runs of version 1 hold histories like this one. Every later release must read it. */
+    /** Runs of release 0.2.0 hold histories like this one. Every later release must read it. */
     private static final String VERSION_1 = """
         80c8c3dbdc680111f320880e90a10f0103067374616e64730300030205776169747302000201056561726c79000100000200460e
         6665726d6520c3a020636c696373ffb7bca4a397ffffff0107616e616c7973740329880e022100012b""";
 
+    private static final String VERSION_2 = """
+        0080c8c3dbdc68000111f320880e90a10f01027c4a345722b40acbdc121843d43b674e040a010a28d00f11009e37d7396105b44c
+        b0121c14be1cb675020300032a000103342811010108031200020e0100010400""";
+
     private static final long STAMP_MS = 1_799_150_400_000L;
+    private static final Charge CLICK = new Charge(17, 4211, STAMP_MS - 900, 250_000);
+
+    /** The sizes of these bytes told release 0.2.0 where to end a segment. */
+    @Test
+    void aHistoryOfVersion1IsWrittenAsItWasRead() {
+        byte[] stored = bytes(VERSION_1);
+        assertThat(HistoryCodec.encode(HistoryCodec.decode("c1", stored, STAMP_MS), STAMP_MS))
+                .isEqualTo(stored);
+    }
 
     @Test
-    void aHistoryOfVersion1StaysReadable() {
-        byte[] stored = HexFormat.of().parseHex(VERSION_1.replace("\n", ""));
-        assertThat(HistoryCodec.encode(history(), STAMP_MS)).isEqualTo(stored);
-        assertThat(HistoryCodec.decode("c1", stored, STAMP_MS))
+    void aHistoryOfVersion1KeepsItsVoidsWhenUpgraded() {
+        VerdictHistory history =
+                HistoryCodec.decode("c1", bytes(VERSION_1), STAMP_MS).upgraded();
+
+        assertThat(history.standing).containsOnlyKeys(CLICK);
+        assertThat(history.keys.values())
+                .extracting(key -> key.state)
+                .containsExactly(VerdictKey.State.STANDING, VerdictKey.State.WAITING, VerdictKey.State.WITHDRAWN);
+        assertThat(history.told.getFirst().click()).isEqualTo(CLICK);
+    }
+
+    @Test
+    void aHistoryOfVersion2StaysReadable() {
+        assertThat(HexFormat.of().formatHex(HistoryCodec.encode(history(), STAMP_MS)))
+                .isEqualTo(VERSION_2.replace("\n", ""));
+        assertThat(HistoryCodec.decode("c1", bytes(VERSION_2), STAMP_MS))
                 .usingRecursiveComparison()
                 .isEqualTo(history());
     }
 
     @Test
-    void aHistoryPastItsRetentionReadsAsEmpty() {
-        byte[] stored = HistoryCodec.encode(history(), STAMP_MS);
+    void aHistoryPastItsRetentionIsNone() {
         long lastMs = STAMP_MS + VerdictStore.RETENTION_MS;
-        assertThat(HistoryCodec.decode("c1", stored, lastMs).keys).hasSize(3);
-        assertThat(HistoryCodec.decode("c1", stored, lastMs + 1).keys).isEmpty();
+        for (byte[] stored : List.of(bytes(VERSION_1), bytes(VERSION_2))) {
+            assertThat(HistoryCodec.decode("c1", stored, lastMs)).isNotNull();
+            assertThat(HistoryCodec.decode("c1", stored, lastMs + 1)).isNull();
+        }
     }
 
     private VerdictHistory history() {
         VerdictHistory history = new VerdictHistory();
-        history.addVoid("stands", STAMP_MS - 2, new Charge(17, 4211, STAMP_MS - 900, 250_000), this);
-        history.addVoid("waits", STAMP_MS - 1, null, this);
-        history.addRetraction("early", STAMP_MS, this);
-        Verdict told = new Verdict("stands", "c1", Verdict.Action.VOID, "ferme à clics", Long.MIN_VALUE, "analyst");
-        history.tell(told, STAMP_MS - 2, 41, ItemStatus.ACCEPTED);
-        history.tell(
-                new Verdict("early", "c1", Verdict.Action.RETRACT, null, null, ""), STAMP_MS, 43, ItemStatus.PENDING);
+        Verdict timed = new Verdict("waits", "c1", Verdict.Action.VOID, null, STAMP_MS - 1000, "", 17L, null, 2);
+        Verdict timeless = new Verdict("stands", "c1", Verdict.Action.VOID, null, null, "");
+        VerdictKey waits = history.key(VerdictKey.idOf("waits"));
+        assertThat(history.addVoid(waits, timed, new Moment(40, STAMP_MS - 9), List.of(), this))
+                .isEqualTo(ItemStatus.PENDING);
+        history.addAttempt(CLICK, true, new Moment(41, STAMP_MS - 5), this);
+        VerdictKey stands = history.key(VerdictKey.idOf("stands"));
+        history.addVoid(stands, timeless, new Moment(42, STAMP_MS - 2), List.of(new Candidate(CLICK, 0)), this);
+        history.addRetraction(waits, new Moment(43, STAMP_MS), this);
         return history;
+    }
+
+    private static byte[] bytes(String hex) {
+        return HexFormat.of().parseHex(hex.replace("\n", ""));
     }
 
     @Override

@@ -1,0 +1,63 @@
+package clickledger.cli.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.core.io.Sha256;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdict ids of a file's rows that give none: a stem, then the row's advertiser and time if it has them. So a mended
+ * row, and a second click with the same id, is a verdict of its own.
+ *
+ * @param formerId what release 0.2.0 called all of them
+ */
+record VerdictIds(String stem, String formerId) {
+    private static final int MAX_ID_CHARACTERS = 128;
+    private static final int MAX_NAME_CHARACTERS = 72;
+    private static final int HASH_DIGITS = 12;
+
+    static VerdictIds named(String verdictId) {
+        return new VerdictIds(verdictId, verdictId);
+    }
+
+    /**
+     * The stem follows from the path and the token's name, so that two people's files never share one. It doesn't
+     * follow from the content, so that a file can be mended, or cut down to the rows to retract.
+     */
+    static VerdictIds ofFile(Path file, @Nullable String author) {
+        String name = String.valueOf(file.getFileName()).replaceAll("[^ -~]", "_");
+        String place = file.toString().equals("-")
+                ? "-"
+                : file.toAbsolutePath().normalize().toString();
+        String hash = author == null ? "?".repeat(HASH_DIGITS) : hash(author + "\n" + place);
+        return new VerdictIds(start(name, MAX_NAME_CHARACTERS) + "-" + hash, start(name, MAX_ID_CHARACTERS));
+    }
+
+    String of(@Nullable Long advertiserId, @Nullable Instant eventTime) {
+        String ending = (advertiserId == null ? "" : "-a" + advertiserId)
+                + (eventTime == null ? "" : "-" + eventTime.toEpochMilli());
+        boolean fits = stem.length() + ending.length() <= MAX_ID_CHARACTERS || ending.isEmpty();
+        return (fits ? stem : start(stem, MAX_NAME_CHARACTERS) + "-" + hash(stem)) + ending;
+    }
+
+    /** The ids that the row had before it gained its time or its advertiser, and in release 0.2.0. */
+    List<String> others(@Nullable Long advertiserId, @Nullable Instant eventTime) {
+        return Stream.of(of(advertiserId, eventTime), of(advertiserId, null), of(null, eventTime), stem, formerId)
+                .distinct()
+                .skip(1)
+                .toList();
+    }
+
+    private static String start(String text, int characters) {
+        return text.substring(
+                0, text.offsetByCodePoints(0, Math.min(characters, text.codePointCount(0, text.length()))));
+    }
+
+    private static String hash(String text) {
+        return Sha256.hex(List.of(text.getBytes(UTF_8))).substring(0, HASH_DIGITS);
+    }
+}

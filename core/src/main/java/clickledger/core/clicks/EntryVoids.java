@@ -1,0 +1,158 @@
+package clickledger.core.clicks;
+
+import static clickledger.core.model.ClickRules.HORIZON_MS;
+
+import clickledger.core.clicks.ids.Decision;
+import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.verdicts.Candidate;
+import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.ClickSpan;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings what {@link VoidLookups} found for one entry's voids up to the entry's stamp. That is at most an hour later, so
+ * whatever an id has gained meanwhile belongs to its latest click. On the loop only, and it changes nothing.
+ */
+final class EntryVoids {
+    /** The attempts of an id's latest click since the earliest lookup. */
+    private final class NewAttempts implements IdHistory.Seeker {
+        private final String clickId;
+        private ClickSpan span;
+
+        NewAttempts(String clickId, KnownClick click) {
+            this.clickId = clickId;
+            span = new ClickSpan(Charge.of(click), click.stampMs());
+        }
+
+        @Override
+        public String clickId() {
+            return clickId;
+        }
+
+        @Override
+        public long fromMs() {
+            return sinceMs;
+        }
+
+        @Override
+        public long toMs() {
+            return stampMs;
+        }
+
+        @Override
+        public void take(StoredAttempt stored) {
+            if (stored.decision() != Decision.INVALID) {
+                span = span.with(stored.attempt().eventTimeMs(), stored.stampMs());
+            }
+        }
+
+        @Override
+        public boolean isDone() {
+            return false;
+        }
+    }
+
+    /** A void that its id's latest click may or may not be nearest to. */
+    private record Undecided(int place, long eventTimeMs, NewAttempts latest) {}
+
+    private final Function<String, @Nullable KnownClick> latestClicks;
+    private final long stampMs;
+    private final List<List<Candidate>> candidates = new ArrayList<>();
+    private final List<Undecided> undecided = new ArrayList<>();
+    private final Map<String, NewAttempts> newAttempts = new HashMap<>();
+    private long sinceMs;
+
+    /** {@code latestClicks} counts the entry's own attempts. */
+    EntryVoids(Function<String, @Nullable KnownClick> latestClicks, long stampMs) {
+        this.latestClicks = latestClicks;
+        this.stampMs = stampMs;
+        sinceMs = stampMs;
+    }
+
+    /** The candidates of each void, by its place among all the groups' verdicts. */
+    List<Writes.Found> find(List<Writes.VerdictGroup> groups, IdIndex ids, Supplier<AttemptRows> entryAttempts) {
+        for (Writes.VerdictGroup group : groups) {
+            List<List<Candidate>> known =
+                    Writes.Found.byIndex(group.found(), group.verdicts().size());
+            boolean isStored = !group.isStale(stampMs);
+            sinceMs = isStored ? Math.min(sinceMs, group.lookedUpAtMs()) : sinceMs;
+            for (int i = 0; i < known.size(); i++) {
+                Verdict verdict = group.verdicts().get(i);
+                candidates.add(
+                        isStored && verdict.action() == Verdict.Action.VOID
+                                ? update(verdict, known.get(i))
+                                : List.of());
+            }
+        }
+        if (!undecided.isEmpty()) {
+            decide(ids.history(), entryAttempts.get());
+        }
+        return Writes.Found.of(candidates);
+    }
+
+    private List<Candidate> update(Verdict verdict, List<Candidate> known) {
+        Long timeMs = verdict.eventTimeMs();
+        List<Candidate> allowed = Candidate.allowed(verdict, stampMs, known);
+        for (Candidate candidate : allowed) {
+            if (timeMs != null && timeMs == candidate.click().eventTimeMs()) {
+                return List.of(candidate);
+            }
+        }
+        KnownClick latest = latestClicks.apply(verdict.clickId());
+        boolean takesLatest = timeMs == null || verdict.rulesVersion() == 1;
+        if (latest == null || !Candidate.mayName(stampMs, verdict.advertiserId(), Charge.of(latest))) {
+            return takesLatest ? List.of() : allowed;
+        }
+        if (timeMs == null || takesLatest) {
+            return List.of(new Candidate(Charge.of(latest), 0));
+        }
+        List<Candidate> all = with(allowed, new ClickSpan(Charge.of(latest), latest.stampMs()), timeMs);
+        if (all.size() > 1 || all.getFirst().distanceMs() > HORIZON_MS) {
+            NewAttempts ofId = newAttempts.computeIfAbsent(verdict.clickId(), id -> new NewAttempts(id, latest));
+            undecided.add(new Undecided(candidates.size(), timeMs, ofId));
+        }
+        return all;
+    }
+
+    private void decide(IdHistory history, AttemptRows entryAttempts) {
+        history.sweep(List.copyOf(newAttempts.values()), false);
+        while (entryAttempts.next()) {
+            Attempt attempt = entryAttempts.toAttempt();
+            NewAttempts ofId = newAttempts.get(attempt.clickId());
+            if (ofId != null && ClickRules.validity(attempt.eventTimeMs(), stampMs) == ItemStatus.ACCEPTED) {
+                ofId.span = ofId.span.with(attempt.eventTimeMs(), stampMs);
+            }
+        }
+        undecided.forEach(each ->
+                candidates.set(each.place, with(candidates.get(each.place), each.latest.span, each.eventTimeMs)));
+    }
+
+    /** Adds the span's click, or shortens its distance. */
+    private static List<Candidate> with(List<Candidate> known, ClickSpan span, long eventTimeMs) {
+        List<Candidate> all = new ArrayList<>();
+        long distanceMs = span.distanceMs(eventTimeMs);
+        for (Candidate candidate : known) {
+            if (candidate.click().equals(span.click())) {
+                distanceMs = Math.min(distanceMs, candidate.distanceMs());
+            } else {
+                all.add(candidate);
+            }
+        }
+        all.add(new Candidate(span.click(), distanceMs));
+        return all;
+    }
+}

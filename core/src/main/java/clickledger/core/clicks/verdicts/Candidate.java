@@ -1,0 +1,42 @@
+package clickledger.core.clicks.verdicts;
+
+import static clickledger.core.model.ClickRules.HORIZON_MS;
+
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.Verdict;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A click that a void might name.
+ *
+ * @param distanceMs from the void's event time to the nearest of the click's attempts; 0 for a void with no time. Only
+ *     the id's latest click is a candidate beyond the horizon, since a later duplicate of it may be nearer
+ */
+public record Candidate(Charge click, long distanceMs) {
+    /** The clicks that a void names at this stamp. More than one is a tie. */
+    public static List<Charge> named(Verdict verdict, long stampMs, List<Candidate> candidates) {
+        return nearest(allowed(verdict, stampMs, candidates));
+    }
+
+    /** Those at the least distance, if that is within the horizon. */
+    public static List<Charge> nearest(List<Candidate> candidates) {
+        long nearestMs = candidates.stream().mapToLong(Candidate::distanceMs).reduce(HORIZON_MS, Math::min);
+        return candidates.stream()
+                .filter(candidate -> candidate.distanceMs == nearestMs)
+                .map(Candidate::click)
+                .toList();
+    }
+
+    /** Those that are young enough, and of the void's advertiser if it gives one. */
+    public static List<Candidate> allowed(Verdict verdict, long stampMs, List<Candidate> candidates) {
+        return candidates.stream()
+                .filter(candidate -> mayName(stampMs, verdict.advertiserId(), candidate.click))
+                .toList();
+    }
+
+    public static boolean mayName(long voidMs, @Nullable Long advertiserId, Charge click) {
+        return voidMs - click.eventTimeMs() <= ClickRules.VERDICT_REACH_MS
+                && (advertiserId == null || advertiserId == click.advertiserId());
+    }
+}

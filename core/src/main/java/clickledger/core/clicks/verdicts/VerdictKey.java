@@ -1,0 +1,68 @@
+package clickledger.core.clicks.verdicts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import clickledger.core.io.Sha256;
+import clickledger.core.model.ClickRules;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What is known of one verdict id on one click id. */
+final class VerdictKey {
+    /** The stamp of something that never happened. */
+    static final long NEVER = Long.MIN_VALUE / 2;
+
+    enum State {
+        /** It was retracted, or there is no void. */
+        WITHDRAWN,
+        /** It has found no click, whether or not it may still take one. */
+        WAITING,
+        STANDING
+    }
+
+    long lastVoidMs = NEVER;
+    long lastRetractionMs = NEVER;
+
+    /** The stamp of the latest void that was no duplicate. The fields below describe that void. */
+    long voidMs = NEVER;
+
+    long voidPosition;
+
+    @Nullable
+    Long eventTimeMs;
+
+    @Nullable
+    Long advertiserId;
+
+    /** As a void of version 1 does while it waits. */
+    boolean takesAnyClick;
+
+    State state = State.WITHDRAWN;
+
+    /** The click that it keeps void. While it waits, the one that a duplicate would repeat, if it may name that. */
+    @Nullable
+    Charge click;
+
+    /** 128 bits of its hash stand for a verdict id, which may have 512 bytes. */
+    static UUID idOf(String verdictId) {
+        ByteBuffer hash = ByteBuffer.wrap(Sha256.newDigest().digest(verdictId.getBytes(UTF_8)));
+        return new UUID(hash.getLong(), hash.getLong());
+    }
+
+    boolean isWaitingAt(long stampMs) {
+        return state == State.WAITING && stampMs - voidMs <= ClickRules.VOID_WAIT_MS;
+    }
+
+    boolean holdsVoidAt(long stampMs) {
+        return stampMs - lastVoidMs <= ClickRules.KEY_MEMORY_MS;
+    }
+
+    boolean holdsRetractionAt(long stampMs) {
+        return stampMs - lastRetractionMs <= ClickRules.KEY_MEMORY_MS;
+    }
+
+    boolean isRetractableAt(long stampMs) {
+        return stampMs - voidMs <= ClickRules.VERDICT_REACH_MS;
+    }
+}

@@ -1,0 +1,71 @@
+package clickledger.core.clicks.verdicts;
+
+import clickledger.core.model.ClickRules;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the verdicts on one click id did.
+ *
+ * @param verdicts the first ones, in the order of the log
+ * @param voidClicks those that are void now
+ */
+public record VerdictStory(List<ToldVerdict> verdicts, List<Charge> voidClicks) {
+    public static final VerdictStory NONE = new VerdictStory(List.of(), List.of());
+
+    /** A click turning void or being reinstated. A void that waited does so with the attempt that it waited for. */
+    public record Flip(boolean voids, Moment at, long verdictPosition) {}
+
+    public boolean isVoid(long eventTimeMs) {
+        return voidClicks.stream().anyMatch(click -> click.eventTimeMs() == eventTimeMs);
+    }
+
+    /** The clicks that a void has stood on, oldest void first, also those whose attempts are no longer kept. */
+    public List<Charge> clicks() {
+        return verdicts.stream()
+                .map(ToldVerdict::click)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * The flips of the click with this event time, in order.
+     *
+     * @param clicked where the click was stored, if that is known. Only voids that waited in release 0.2.0 need it
+     */
+    public List<Flip> flips(long eventTimeMs, @Nullable Moment clicked) {
+        List<Flip> steps = new ArrayList<>();
+        for (ToldVerdict told : verdicts) {
+            Moment from = told.click() != null && told.click().eventTimeMs() == eventTimeMs
+                    ? told.tookEffect()
+                    : clicked != null && waitedFor(told, clicked) ? clicked : null;
+            if (from != null) {
+                steps.add(new Flip(true, from, told.stored().position()));
+                if (told.withdrawn() != null) {
+                    steps.add(new Flip(false, told.withdrawn(), told.withdrawn().position()));
+                }
+            }
+        }
+        steps.sort(Comparator.comparingLong(step -> step.at().position()));
+        List<Flip> flips = new ArrayList<>();
+        int standing = 0;
+        for (Flip step : steps) {
+            standing += step.voids() ? 1 : -1;
+            if (standing == (step.voids() ? 1 : 0)) {
+                flips.add(step);
+            }
+        }
+        return flips;
+    }
+
+    private static boolean waitedFor(ToldVerdict told, Moment clicked) {
+        return told.waitedUntold()
+                && told.stored().position() < clicked.position()
+                && clicked.stampMs() - told.stored().stampMs() <= ClickRules.VOID_WAIT_MS
+                && (told.withdrawn() == null || told.withdrawn().position() > clicked.position());
+    }
+}
