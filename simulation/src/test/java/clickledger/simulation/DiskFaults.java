@@ -1,5 +1,9 @@
 package clickledger.simulation;
 
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
+import clickledger.core.replica.ShardId;
+import java.util.concurrent.CompletableFuture;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Node;
@@ -40,6 +44,7 @@ final class DiskFaults {
         return List.of(
                 this::empty,
                 this::replaceMachine,
+this::replaceMachineThatLivesOn,
                 this::putBackOldCopy,
                 this::mountLate,
                 this::mountAllLate,
@@ -69,6 +74,40 @@ final class DiskFaults {
     private void replaceMachine(Node node) {
         if (world.groups().stream().anyMatch(Group::hasHadLeader)) {
             harm(node, () -> node.mount(node.newDisk(), node.newDisk()));
+        }
+    }
+
+    /** The harm is over only once the old machine has learned that it no longer counts. */
+    private void replaceMachineThatLivesOn(Node node) {
+        if (world.groups().stream().anyMatch(Group::hasHadLeader) && mayHarm(node)) {
+            Node old = node.replace();
+            CompletableFuture<Roster> announced = announce(node);
+            unsound.put(node, () -> {
+                boolean over = announced.isDone() && old.isShutOut();
+                if (over) {
+                    old.crash();
+                }
+                return over;
+            });
+            soon.accept(node::start);
+            soon.accept(() -> boot(old));
+        }
+    }
+
+    private CompletableFuture<Roster> announce(Node successor) {
+        var member = world.roster().seat(successor.id()).member();
+        RosterChange change =
+                new RosterChange.Readdress(member.id(), member.peerAddress(), member.url(), null, successor.generation());
+        return world.outside()
+                .callLeader(ShardId.CONTROL, change, 1000)
+                .exceptionallyCompose(_ -> announce(successor));
+    }
+
+    /** Its disk may be full for a while. */
+    private void boot(Node machine) {
+        machine.start();
+        if (!machine.running()) {
+            soon.accept(() -> boot(machine));
         }
     }
 

@@ -48,7 +48,7 @@ final class Enlisting {
             if (address == null) {
                 throw new ConfigException("name the new node's host");
             }
-            enlist(NodeProgress.PATH, address);
+            enlist(NodeProgress.PATH, address, 0);
             return;
         }
         requireNo(address);
@@ -76,7 +76,7 @@ final class Enlisting {
         if (AdminFolder.isOne(directory)) {
             URI url = URI.create(text(old, "url"));
             NodeAddress same = new NodeAddress(url.getHost(), url.getPort(), null);
-            enlist(NodeProgress.PATH + "/" + id + "/address", address == null ? same : address);
+            enlist(NodeProgress.PATH + "/" + id + "/address", address == null ? same : address, old.get("generation").intValue() + 1);
         } else {
             throw new ConfigException("to replace a local node, empty its data_dir and run: clickledger local up");
         }
@@ -97,21 +97,26 @@ final class Enlisting {
         }
     }
 
-    private void enlist(String path, NodeAddress address) throws IOException {
+    private void enlist(String path, NodeAddress address, int generation) throws IOException {
         Path out = machine.out;
         if (out == null || Files.exists(out)) {
             throw new ConfigException("--out must name a new folder for the node's configuration");
         }
         Member planned = address.member(0);
-        Map<String, String> request =
+        Map<String, Object> request =
                 new HashMap<>(Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
         if (address.zone() != null) {
             request.put("zone", address.zone());
         }
+        Map<String, String> settings = new HashMap<>(machine.settings);
+        if (generation > 0) {
+            request.put("generation", generation);
+            settings.put(Setting.NODE_GENERATION.name(), Integer.toString(generation));
+        }
         JsonNode nodes = client.postRepeatable(path, request);
         int id = idAt(nodes, planned.url());
         AdminFolder admin = new AdminFolder(directory);
-        admin.writeNode(id, address, out, machine.settings);
+        admin.writeNode(id, address, out, settings);
         RosterCopy.write(out, addresses(nodes));
         SeenTokens.forget(out);
         admin.writeUrls(addresses(nodes).members());
@@ -138,7 +143,7 @@ final class Enlisting {
         List<Roster.Seat> seats = nodes.get("nodes")
                 .valueStream()
                 .map(node -> new Member(
-                        node.get("id").intValue(), text(node, "peer_address"), text(node, "url"), text(node, "zone")))
+                        node.get("id").intValue(), text(node, "peer_address"), text(node, "url"), text(node, "zone"), node.get("generation").intValue()))
                 .map(member -> new Roster.Seat(member, Roster.Duty.ACTIVE))
                 .toList();
         return new Roster(0, nodes.get("replicas").intValue(), 0, seats, List.of());

@@ -79,6 +79,11 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
         return settings.get(Setting.NODE_ID);
     }
 
+    /** How often this node's machine had been replaced when this one took its place. */
+    public int generation() {
+        return settings.get(Setting.NODE_GENERATION);
+    }
+
     /** A relative {@code data.dir} starts at the configuration folder. */
     public Path dataDir() {
         return configDir

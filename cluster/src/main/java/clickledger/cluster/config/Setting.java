@@ -33,6 +33,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Integer> SEGMENT_ROWS = number("segment.rows", "1000000", 1000, 4_000_000);
 
     public static final Setting<Integer> NODE_ID = number("node.id", "", 1, 10_000);
+    public static final Setting<Integer> NODE_GENERATION = number("node.generation", "0", 0, 1_000_000);
     public static final Setting<Path> DATA_DIR = new Setting<>("data.dir", "", "a folder", Path::of);
     public static final Setting<InetSocketAddress> HTTP_LISTEN = address("http.listen");
     public static final Setting<InetSocketAddress> PEER_LISTEN = address("peer.listen");
@@ -61,6 +62,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
     /** Read from {@code node.properties} at each start. */
     public static final List<Setting<?>> OF_NODE = List.of(
             NODE_ID,
+            NODE_GENERATION,
             DATA_DIR,
             HTTP_LISTEN,
             PEER_LISTEN,

@@ -68,7 +68,7 @@ public final class DiskIdentity {
                 directory,
                 config.definition().founders().stream().map(Member::id).toList(),
                 new MemberId(label.node(), label.diskId()),
-                label.blank() && marks.isEmpty());
+                label.blank() && marks.isEmpty() && config.generation() == 0);
         vouching = new Vouching(loop, transport, directory, peerMarks, this::saveMarks);
     }
 

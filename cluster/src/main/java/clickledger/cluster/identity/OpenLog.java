@@ -16,6 +16,7 @@ final class OpenLog implements PhysicalLog.Witnesses {
     private final ShardLogs stored;
     private final Vouching vouching;
     private final MemberId self;
+    private final long run;
 
     /** The mark that each node returned last. */
     private final Map<Integer, Mark> heard = new HashMap<>();
@@ -26,7 +27,8 @@ final class OpenLog implements PhysicalLog.Witnesses {
         this.stored = stored;
         this.vouching = vouching;
         self = recovered.self();
-        log = new PhysicalLog(recovered, DiskIdentity.randomId(machine), machine.loop(), this, segmentBytes);
+        run = DiskIdentity.randomId(machine);
+        log = new PhysicalLog(recovered, run, machine.loop(), this, segmentBytes);
     }
 
     @Override
@@ -78,7 +80,7 @@ final class OpenLog implements PhysicalLog.Witnesses {
 
     Vouching.Progress progressFor(int node) {
         return new Vouching.Progress(
-                stored.shard(), self.incarnation(), log.runs().since(heard.getOrDefault(node, Mark.NONE)));
+                stored.shard(), self.incarnation(), log.runs().since(heard.getOrDefault(node, Mark.NONE)), run);
     }
 
     void heard(int node, Mark held) {

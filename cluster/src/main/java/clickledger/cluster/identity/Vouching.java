@@ -35,6 +35,7 @@ final class Vouching {
     private final Runnable onHeard;
     private final List<OpenLog> logs = new ArrayList<>();
     private final Map<Integer, Long> nextAskMs = new HashMap<>();
+    private final Map<MarkFile.Key, Continuation> continuations = new HashMap<>();
     private final Set<Integer> aboutToAsk = new HashSet<>();
 
     @Format("disks.attest")
@@ -45,7 +46,11 @@ final class Vouching {
         }
     }
 
-    record Progress(ShardId shard, long log, Runs runs) {}
+    /** The run that writes now is among the runs only once it has synced a record. */
+    record Progress(ShardId shard, long log, Runs runs, long currentRun) {}
+
+    /** A run that was shown to go on from the mark that is held. */
+    private record Continuation(Mark held, long run) {}
 
     /** @param marks one for each log that was attested, in their order */
     @Format("disks.held")
@@ -84,10 +89,11 @@ final class Vouching {
         }
     }
 
-    /** Within one run, a higher count covers a lower. A mark of another run is left to {@link Attest}, which shows the runs. */
+    /** Takes a mark that came without the runs, if what is known shows that its disk covers the mark that is held. */
     void advance(MarkFile.Key key, Mark offered) {
         Mark known = peers.get(key);
-        if (offered.run() == known.run() && offered.count() > known.count()) {
+        if (offered.count() > known.count()
+                && (offered.run() == known.run() || new Continuation(known, offered.run()).equals(continuations.get(key)))) {
             peers.put(new MarkFile.Note(key, offered, false));
         }
     }
@@ -126,8 +132,11 @@ final class Vouching {
             MarkFile.Key key = new MarkFile.Key(node, progress.shard(), progress.log());
             Mark known = peers.get(key);
             Mark offered = progress.runs().mark();
-            if (offered.count() > known.count() && progress.runs().covers(known)) {
-                peers.put(new MarkFile.Note(key, offered, false));
+            if (progress.runs().covers(known)) {
+                if (offered.count() > known.count()) {
+                    peers.put(new MarkFile.Note(key, offered, false));
+                }
+                continuations.put(key, new Continuation(peers.get(key), progress.currentRun()));
             }
             held.add(peers.get(key));
         }

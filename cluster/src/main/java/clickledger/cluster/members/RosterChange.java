@@ -46,25 +46,26 @@ public sealed interface RosterChange extends Request<Roster> {
         }
     }
 
-    /** Gives a node's place to another machine, which keeps its id and replicas, and its zone unless one is given. */
+    /**
+     * Gives a node another address. It keeps its id and replicas, and its zone unless one is given.
+     *
+     * @param generation that of the machine which takes its place, or null if the same machine stays
+     */
     @Format("roster.readdress")
-    record Readdress(
-            int node,
-            String peerAddress,
-            String url,
-            @Nullable String zone) implements RosterChange {
+    record Readdress(int node, String peerAddress, String url, @Nullable String zone, @Nullable Integer generation) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
-            return changeSeat(
-                    roster,
-                    node,
-                    seat -> new Seat(
-                            new Member(
-                                    node,
-                                    peerAddress,
-                                    url,
-                                    zone == null ? seat.member().zone() : zone),
-                            seat.duty()));
+            return changeSeat(roster, node, seat -> new Seat(successorOf(seat.member()), seat.duty()));
+        }
+
+        private Member successorOf(Member old) {
+            Member next = new Member(node, peerAddress, url, zone == null ? old.zone() : zone, generation == null ? old.generation() : generation);
+            if (generation != null && generation != old.generation() + 1 && !next.equals(old)) {
+                throw new Refusal(
+                        Refusal.Code.CONFLICT,
+                        "the next generation of node " + node + " is " + (old.generation() + 1));
+            }
+            return next;
         }
     }
 

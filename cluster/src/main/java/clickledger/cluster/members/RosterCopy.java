@@ -29,7 +29,6 @@ public final class RosterCopy {
     private static final int FORMAT = 1;
     private static final long ASK_EVERY_MS = 2000;
 
-    private final NodeConfig config;
     private final Directory directory;
     private final Machine machine;
     private volatile Roster roster;
@@ -40,16 +39,16 @@ public final class RosterCopy {
     record Offer(Roster roster) implements Request<Done> {}
 
     @Format("roster.ask")
-    record Ask(long knownVersion) implements Request<Newer> {}
+    record Ask(long knownVersion) implements Request<Newer>, Directory.Unguarded {}
 
     @Format("roster.newer")
     record Newer(@Nullable Roster roster) {}
 
     public RosterCopy(NodeConfig config, Machine machine) throws IOException {
-        this.config = config;
         this.machine = machine;
         roster = read(config, machine.config());
-        directory = new Directory(roster.members());
+        directory = new Directory(config.nodeId(), config.generation(), roster.members());
+        directory.update(roster.members(), roster.lastId());
     }
 
     /** The last roster that the node has heard of. */
@@ -96,7 +95,9 @@ public final class RosterCopy {
                             return Done.DONE;
                         },
                         machine.loop()));
-        machine.loop().execute(() -> askNext(transport));
+        // All are asked at a start, so that a machine that no longer counts learns it at once.
+        machine.loop().execute(() -> roster.members().forEach(member -> ask(transport, member.id())));
+        machine.loop().schedule(ASK_EVERY_MS, () -> askNext(transport));
     }
 
     private void tellOthers(Transport transport, Offer offer) {
@@ -108,9 +109,12 @@ public final class RosterCopy {
     private void askNext(Transport transport) {
         machine.loop().schedule(ASK_EVERY_MS, () -> askNext(transport));
         Roster own = roster;
-        int node = own.members().get(Math.floorMod(turn++, own.seats().size())).id();
+        ask(transport, own.members().get(Math.floorMod(turn++, own.seats().size())).id());
+    }
+
+    private void ask(Transport transport, int node) {
         transport
-                .call(node, new Ask(own.version()), ASK_EVERY_MS)
+                .call(node, new Ask(roster.version()), ASK_EVERY_MS)
                 .thenAcceptAsync(
                         newer -> {
                             if (newer.roster() != null) {
@@ -124,12 +128,8 @@ public final class RosterCopy {
         if (offered.version() <= roster.version()) {
             return;
         }
-        if (offered.find(config.nodeId()).isEmpty()
-                && roster.find(config.nodeId()).isPresent()) {
-            LOG.warn("this node has been removed from the cluster, and can be stopped");
-        }
         roster = offered;
-        directory.update(offered.members());
+        directory.update(offered.members(), offered.lastId());
         saved = saved.thenCompose(_ -> machine.loop().blocking(() -> {
                     SmallFile.write(machine.config(), FILE, FORMAT, offered);
                     return Done.DONE;

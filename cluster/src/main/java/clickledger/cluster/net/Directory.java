@@ -1,35 +1,109 @@
 package clickledger.cluster.net;
 
 import clickledger.cluster.config.Member;
+import clickledger.core.replica.Refusal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The cluster's members, as this node last learned them. */
+/**
+ * The cluster's members, as this node last learned them, and which machines count. Each replacement raises a node's generation,
+ * and only the machine of the highest that has been heard of is that node. Safe for any thread.
+ */
 public final class Directory {
-    private final Map<Integer, Member> everKnown = new ConcurrentHashMap<>();
-    private volatile List<Member> members = List.of();
+    /** A request that is answered for any machine, because the answer tells it that it no longer counts. */
+    public interface Unguarded {}
 
-    public Directory(List<Member> members) {
-        update(members);
+    private final int self;
+    private final int ownGeneration;
+    private final Map<Integer, Integer> generations = new ConcurrentHashMap<>();
+    private final CompletableFuture<String> shutOut = new CompletableFuture<>();
+    private volatile Listing listing = new Listing(List.of(), 0);
+
+    private record Listing(List<Member> members, int lastId) {
+        Optional<Member> find(int node) {
+            for (Member member : members) {
+                if (member.id() == node) {
+                    return Optional.of(member);
+                }
+            }
+            return Optional.empty();
+        }
+
+        /** A higher id belongs to a node that was added since. */
+        boolean hasRemoved(int node) {
+            return node <= lastId && find(node).isEmpty();
+        }
     }
 
-    public void update(List<Member> current) {
-        current.forEach(member -> everKnown.put(member.id(), member));
-        members = List.copyOf(current);
+    public Directory(int self, int ownGeneration, List<Member> members) {
+        this.self = self;
+        this.ownGeneration = ownGeneration;
+        update(members, 0);
+    }
+
+    /** Takes the members of a roster, and the highest id that it has given out. */
+    public void update(List<Member> current, int lastId) {
+        current.forEach(member -> heard(member.id(), member.generation()));
+        listing = new Listing(List.copyOf(current), lastId);
+        if (listing.hasRemoved(self)) {
+            shutOut.complete(removed(self));
+        }
     }
 
     public List<Member> members() {
-        return members;
+        return listing.members();
     }
 
     public Optional<Member> find(int node) {
-        return members.stream().filter(member -> member.id() == node).findFirst();
+        return listing.find(node);
     }
 
-    Member lastKnown(int node) {
-        return Objects.requireNonNull(everKnown.get(node));
+    /** Completes with the reason once this machine learns that it has been replaced or removed. */
+    public CompletableFuture<String> shutOut() {
+        return shutOut;
+    }
+
+    /** What this machine says of itself and of that node when it calls. */
+    public Hello hello(String clusterId, int node) {
+        return new Hello(Hello.PROTOCOL, clusterId, self, node, ownGeneration, generation(node));
+    }
+
+    /** Throws a {@link Refusal} unless both the caller and this machine count. */
+    public void admit(Hello caller, Object request) {
+        int node = caller.fromNode();
+        heard(node, caller.fromGeneration());
+        heard(self, caller.toGeneration());
+        if (shutOut.isDone()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, shutOut.join());
+        }
+        boolean outdated = caller.fromGeneration() < generation(node);
+        if ((outdated || listing.hasRemoved(node)) && !(request instanceof Unguarded)) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, outdated ? replaced(node) : removed(node));
+        }
+    }
+
+    int generation(int node) {
+        return generations.getOrDefault(node, 0);
+    }
+
+    private void heard(int node, int generation) {
+        if (generation > generation(node)) {
+            generations.merge(node, generation, Math::max);
+            if (node == self && generation > ownGeneration) {
+                shutOut.complete(replaced(self));
+            }
+        }
+    }
+
+    private static String replaced(int node) {
+        return "this machine of node " + node + " has been replaced by another";
+    }
+
+    private static String removed(int node) {
+        return "node " + node + " has been removed from the cluster";
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.cluster.net;
 
+import clickledger.cluster.config.Member;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.core.replica.Refusal;
@@ -46,7 +47,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
     /** Both ends of mutual TLS. */
     public record Tls(SslContext server, SslContext client) {}
 
-    private record Route(int node, Request.Lane lane) {}
+    /** A node's new machine gets connections of its own. */
+    private record Route(Member member, int generation, Request.Lane lane) {}
 
     public PeerTransport(int self, String clusterId, Directory directory, @Nullable Tls tls, LocalMachine machine) {
         this.self = self;
@@ -95,7 +97,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         try {
             CompletableFuture<?> answer = node == self
                     ? deadlines.bounded(dispatch(self, request), self, timeoutMs)
-                    : links.computeIfAbsent(new Route(node, request.lane()), this::newLink)
+                    : linkFor(node, request)
                             .call(request, timeoutMs);
             return (CompletableFuture<R>) answer;
         } catch (Refusal refusal) {
@@ -113,7 +115,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         if (node == self) {
             forget(dispatch(self, request));
         } else if (directory.find(node).isPresent()) {
-            links.computeIfAbsent(new Route(node, request.lane()), this::newLink)
+            linkFor(node, request)
                     .send(request);
         }
     }
@@ -121,7 +123,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     @Override
     public void reset(int node) {
         links.forEach((route, link) -> {
-            if (route.node() == node) {
+            if (route.member().id() == node) {
                 link.reset();
             }
         });
@@ -139,14 +141,18 @@ public final class PeerTransport implements Transport, AutoCloseable {
         context.close();
     }
 
-    private Link newLink(Route route) {
-        if (directory.find(route.node()).isEmpty()) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + route.node() + " is not a member");
-        }
+    private Link linkFor(int node, Request<?> request) {
+        Member member = directory
+                .find(node)
+                .orElseThrow(() -> new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " is not a member"));
+        return links.computeIfAbsent(new Route(member, directory.generation(node), request.lane()), _ -> newLink(member));
+    }
+
+    private Link newLink(Member member) {
         return new Link(
                 threads.next(),
-                new Hello(Hello.PROTOCOL, clusterId, self, route.node()),
-                () -> SettingText.address(directory.lastKnown(route.node()).peerAddress()),
+                directory.hello(clusterId, member.id()),
+                () -> SettingText.address(member.peerAddress()),
                 tls == null ? null : tls.client(),
                 channels,
                 decoders);
@@ -170,7 +176,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     }
 
     private final class Requests extends SimpleChannelInboundHandler<Frame> {
-        private int fromNode;
+        private @Nullable Hello caller;
 
         Requests() {
             super(Frame.class);
@@ -181,13 +187,16 @@ public final class PeerTransport implements Transport, AutoCloseable {
             if (!context.channel().isActive()) {
                 return;
             }
-            if (fromNode == 0) {
-                fromNode = greet(frame.message());
+            Hello from = caller;
+            if (from == null) {
+                caller = greet(frame.message());
                 return;
             }
             long callId = frame.callId();
-            CompletableFuture<?> handled = CompletableFuture.completedFuture(frame)
-                    .thenCompose(request -> dispatch(fromNode, request.message()));
+            CompletableFuture<?> handled = CompletableFuture.completedFuture(frame).thenApply(Frame::message).thenCompose(request -> {
+                        directory.admit(from, request);
+                        return dispatch(from.fromNode(), request);
+                    });
             if (callId == Link.NO_ANSWER) {
                 forget(handled);
                 return;
@@ -201,14 +210,14 @@ public final class PeerTransport implements Transport, AutoCloseable {
             return Frame.of(callId, new Refused(refusal.code(), String.valueOf(refusal.getMessage())));
         }
 
-        private int greet(Object message) {
+        private Hello greet(Object message) {
             if (message instanceof Hello hello && hello.protocol() != Hello.PROTOCOL) {
                 throw new IllegalStateException("node " + hello.fromNode() + " speaks protocol " + hello.protocol()
                         + " and this node " + Hello.PROTOCOL + "; they must run the same release");
             }
             if (message instanceof Hello hello
-                    && hello.equals(new Hello(Hello.PROTOCOL, clusterId, hello.fromNode(), self))) {
-                return hello.fromNode();
+                    && hello.clusterId().equals(clusterId) && hello.toNode() == self) {
+                return hello;
             }
             throw new IllegalStateException(
                     "this is node " + self + " of cluster " + clusterId + ", but the caller said " + message);

@@ -1,5 +1,7 @@
 package clickledger.cluster.node;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.Machine;
@@ -17,6 +19,8 @@ import java.util.function.Function;
 
 /** The parts of a node that keep its replicas and reach the others', wired alike on a real machine and a simulated one. */
 public record Replication(Peers peers, Router router, RaftHost host) {
+    private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
+
     /** The replicas serve when they have caught up. {@code factories} is asked at each start of one. */
     public static Replication start(
             NodeConfig config,
@@ -30,13 +34,24 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         roster.spread(transport);
         RaftHost host = RaftHost.start(config, machine, transport, peers, router, factories);
         router.attach(host);
-        return new Replication(peers, router, host);
+        Replication replication = new Replication(peers, router, host);
+        var _ = roster.directory().shutOut().thenComposeAsync(replication::shutOut, machine.loop());
+        return replication;
     }
 
     /** Completes once nothing touches the data disk any more. */
     public CompletableFuture<?> stop() {
         peers.close();
         return host.stop();
+    }
+
+    private CompletableFuture<?> shutOut(String why) {
+        LOG.error("{}, so it serves nothing any more; stop it for good", why);
+        return stop().whenComplete((_, failure) -> {
+            if (failure != null) {
+                LOG.warn("the replicas did not stop cleanly", failure);
+            }
+        });
     }
 
     private static NodeClock openClock(NodeConfig config, Machine machine, RosterCopy roster) throws IOException {

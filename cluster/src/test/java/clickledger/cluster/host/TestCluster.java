@@ -235,7 +235,7 @@ final class TestCluster implements AutoCloseable {
                         Files.createDirectories(home.resolve("config")),
                         definition,
                         new Settings(settings, Setting.OF_NODE));
-                Directory directory = new Directory(members);
+                Directory directory = new Directory(id, 0, members);
                 machine = new LocalMachine(
                         config.dataDir(),
                         config.configDir(),

@@ -168,6 +168,22 @@ class MarksTest {
     }
 
     @Test
+    void theMarkOnAMessageCountsFromTheFirstRecordOfARun() {
+        SimulatedDisk oldData = b.data.copy();
+        SimulatedDisk oldConfig = b.config.copy();
+        b.start().open();
+        rig.runUntil(() -> b.log.isVouchedForBy(rig.a.id));
+        rig.a.log.heard(voter, b.append().log.mark());
+        b.data.putBack(oldData);
+        b.config.putBack(oldConfig);
+
+        b.start().open();
+        rig.runUntil(() -> b.failure != null);
+
+        assertThat(b.failure).hasMessageContaining("node 1 has seen");
+    }
+
+    @Test
     void vouchingTakesARoundTripAfterAStartAndLittleMoreAfterAReconnection() {
         b.start().open();
         assertThat(rig.runUntil(() -> b.log.isVouchedForBy(rig.a.id))).isLessThan(5);

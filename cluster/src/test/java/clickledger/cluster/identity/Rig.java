@@ -150,7 +150,7 @@ public final class Rig {
         public Node start() {
             life = new Life(this);
             try {
-                identity = DiskIdentity.open(settings(), life, life, new Directory(definition.founders()));
+                identity = DiskIdentity.open(settings(), life, life, new Directory(id, 0, definition.founders()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             } catch (SimulatedDisk.PowerCut _) {

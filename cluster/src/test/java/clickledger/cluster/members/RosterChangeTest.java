@@ -65,8 +65,21 @@ class RosterChangeTest {
     void refusesToLeaveTooFewNodesOrToShareAnAddress() {
         assertThatThrownBy(() -> new RosterChange.Assign(1, Duty.DRAINED).applyTo(founded(3)))
                 .hasMessageContaining("3 replicas need as many active nodes");
-        assertThatThrownBy(() -> new RosterChange.Readdress(1, "host2:1", "http://x", null).applyTo(founded(3)))
+        assertThatThrownBy(() -> new RosterChange.Readdress(1, "host2:1", "http://x", null, null).applyTo(founded(3)))
                 .hasMessageContaining("another node has that address");
+    }
+
+    @Test
+    void aReplacementRaisesTheGenerationOnceAndTwoCannotShareIt() {
+        RosterChange replace = new RosterChange.Readdress(1, "host1:1", "http://host1", null, 1);
+        Roster replaced = replace.applyTo(founded(3));
+
+        assertThat(replaced.seat(1).member().generation()).isEqualTo(1);
+        assertThat(replace.applyTo(replaced)).isEqualTo(replaced);
+        assertThatThrownBy(() -> new RosterChange.Readdress(1, "other:1", "http://other", null, 1).applyTo(replaced))
+                .hasMessageContaining("the next generation of node 1 is 2");
+        Roster moved = new RosterChange.Readdress(1, "other:1", "http://other", null, null).applyTo(replaced);
+        assertThat(moved.seat(1).member().generation()).isEqualTo(1);
     }
 
     private static RosterChange add(int id) {

@@ -51,7 +51,7 @@ class FrameCodecTest {
 
     @Test
     void noFlippedBitYieldsAMessage() {
-        Outer sent = new Outer(bytes(1_024), new Frame.Nested(new Hello(1, "c", 1, 2)), "end");
+        Outer sent = new Outer(bytes(1_024), new Frame.Nested(new Hello(1, "c", 1, 2, 0, 0)), "end");
         byte[] stream = encode(Frame.of(7, sent));
         for (int bit = 0; bit < 8 * stream.length; bit++) {
             byte[] damaged = stream.clone();
@@ -77,7 +77,7 @@ class FrameCodecTest {
 
     @Test
     void aHelloLooksAsInTheFirstProtocolSoThatAnyReleaseCanRefuseIt() {
-        Hello hello = new Hello(Hello.PROTOCOL, "c", 1, 2);
+        Hello hello = new Hello(Hello.PROTOCOL, "c", 1, 2, 0, 0);
         byte[] type = Hello.class.getName().getBytes(StandardCharsets.US_ASCII);
         byte[] cbor = Wire.pack(hello);
         ByteBuffer expected = ByteBuffer.allocate(17 + type.length + cbor.length);

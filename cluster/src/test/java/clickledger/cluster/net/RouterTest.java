@@ -95,7 +95,7 @@ class RouterTest {
         assertThat(nodes.getFirst().router.callNode(2, new Ask(), PATIENT_MS).join())
                 .isEqualTo(new Answer(2));
         try (PeerTransport stranger =
-                new PeerTransport(1, "other", new Directory(members), null, nodes.getFirst().machine)) {
+                new PeerTransport(1, "other", new Directory(1, 0, members), null, nodes.getFirst().machine)) {
             assertThat(refusal(stranger.call(2, new Ask(), PATIENT_MS))).isEqualTo(Refusal.Code.UNKNOWN);
         }
     }
@@ -127,7 +127,7 @@ class RouterTest {
         volatile Supplier<CompletableFuture<?>> answers;
 
         TestNode(int id) {
-            Directory directory = new Directory(members);
+            Directory directory = new Directory(id, 0, members);
             transport = new PeerTransport(id, "test", directory, null, machine);
             peers = new Peers(
                     transport,

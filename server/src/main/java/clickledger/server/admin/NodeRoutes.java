@@ -34,7 +34,7 @@ public final class NodeRoutes {
      */
     record Nodes(long version, int replicas, boolean settled, List<NodeInfo> nodes, List<ShardPlace> shards) {}
 
-    record NodeInfo(int id, String url, String peerAddress, String zone, Roster.Duty duty, Peers.State state) {}
+    record NodeInfo(int id, String url, String peerAddress, String zone, int generation, Roster.Duty duty, Peers.State state) {}
 
     record ShardPlace(String shard, List<Integer> voters, List<Integer> target, boolean inPlace) {}
 
@@ -42,6 +42,9 @@ public final class NodeRoutes {
             @Nullable String peerAddress,
             @Nullable String url,
             @Nullable String zone) {}
+
+    /** With a generation, one above the node's, a new machine takes the node's place and the old one is shut out. */
+    record Successor(@Nullable String peerAddress, @Nullable String url, @Nullable String zone, @Nullable Integer generation) {}
 
     record DutySetting(@Nullable String duty) {}
 
@@ -58,10 +61,10 @@ public final class NodeRoutes {
                 Route.post("/v1/nodes", "Add a node")
                         .audited()
                         .takes(Address.class)
-                        .json(Nodes.class, call -> audited(call, address(call))),
+                        .json(Nodes.class, call -> audited(call, checked(call.json(Address.class)))),
                 Route.post("/v1/nodes/{node}/address", "Give a node's place to another machine")
                         .audited()
-                        .takes(Address.class)
+                        .takes(Successor.class)
                         .json(Nodes.class, this::readdress),
                 Route.post("/v1/nodes/{node}/duty", "Make a node active, drained or leaving")
                         .audited()
@@ -74,8 +77,9 @@ public final class NodeRoutes {
     }
 
     private CompletableFuture<Nodes> readdress(Call call) {
-        RosterChange.Add to = address(call);
-        return audited(call, new RosterChange.Readdress(nodeId(call), to.peerAddress(), to.url(), to.zone()));
+        Successor next = call.json(Successor.class);
+        RosterChange.Add to = checked(new Address(next.peerAddress(), next.url(), next.zone()));
+        return audited(call, new RosterChange.Readdress(nodeId(call), to.peerAddress(), to.url(), to.zone(), next.generation()));
     }
 
     private CompletableFuture<Nodes> assign(Call call) {
@@ -95,8 +99,7 @@ public final class NodeRoutes {
         return (int) Math.min(call.id("node"), Integer.MAX_VALUE);
     }
 
-    private static RosterChange.Add address(Call call) {
-        Address address = call.json(Address.class);
+    private static RosterChange.Add checked(Address address) {
         String peerAddress = Values.required("peer_address", address.peerAddress());
         try {
             SettingText.address(peerAddress);
@@ -140,7 +143,7 @@ public final class NodeRoutes {
                 .map(NodeView::state)
                 .findAny()
                 .orElse(Peers.State.DOWN);
-        return new NodeInfo(member.id(), member.url(), member.peerAddress(), member.zone(), seat.duty(), state);
+        return new NodeInfo(member.id(), member.url(), member.peerAddress(), member.zone(), member.generation(), seat.duty(), state);
     }
 
     private static ShardPlace place(Roster.Target target, List<NodeView> heard) {

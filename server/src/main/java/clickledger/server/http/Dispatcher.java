@@ -41,6 +41,7 @@ final class Dispatcher {
     private final MemoryBudget bodies;
     private final MemoryBudget reads;
     private final AnswerBudget answers;
+    private volatile @Nullable String refusal;
 
     Dispatcher(HttpServer.Service service, HttpLimits limits, Executor largeBodies) {
         router = new RouteTable(service.routes());
@@ -50,6 +51,10 @@ final class Dispatcher {
         bodies = new MemoryBudget(limits.bodyBytes(), 4);
         reads = new MemoryBudget(limits.answerBytes() / 2, 1);
         answers = new AnswerBudget(limits.answerBytes());
+    }
+
+    void refuseAll(String why) {
+        refusal = why;
     }
 
     long heldBytes() {
@@ -98,6 +103,10 @@ final class Dispatcher {
     }
 
     private void route(Exchange exchange, NetworkLoop loop, int overheadBytes) {
+        String why = refusal;
+        if (why != null) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, why);
+        }
         HttpRequest head = Objects.requireNonNull(exchange.asked).head();
         String path = pathOf(exchange.asked.uri());
         RouteTable.Match match = router.match(path);

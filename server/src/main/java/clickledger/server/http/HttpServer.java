@@ -103,6 +103,11 @@ public final class HttpServer implements AutoCloseable {
         listener = bound.channel();
     }
 
+    /** From now on every request gets a 503 that says why, so that its sender tries another node. */
+    public void refuseAll(String why) {
+        dispatcher.refuseAll(why);
+    }
+
     public InetSocketAddress address() {
         return (InetSocketAddress) listener.localAddress();
     }

@@ -72,6 +72,11 @@ public final class HttpApi implements AutoCloseable {
         return new HttpApi(address, tls, limits, node, tokenConfig, moreRoutes);
     }
 
+    /** From now on every request gets a 503 that says why, so that its sender tries another node. */
+    public void refuseAll(String why) {
+        server.refuseAll(why);
+    }
+
     public InetSocketAddress address() {
         return server.address();
     }

@@ -109,7 +109,7 @@ public final class Node implements AutoCloseable {
 
         NodeServices services =
                 new NodeServices(config.spec(), router, transport, peers::nodes, new PrometheusRegistry());
-        own(HttpApi.start(
+        HttpApi api = own(HttpApi.start(
                 config.listenAddress(Setting.HTTP_LISTEN),
                 Certificates.forClients(config),
                 services,
@@ -118,6 +118,7 @@ public final class Node implements AutoCloseable {
                         config.definition().adminTokenSha256(),
                         config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED),
                 new ConsoleRoutes().routes()));
+        var _ = directory.shutOut().thenAccept(api::refuseAll);
         started.push(() -> host.handOverLeadership().join());
         LOG.info(
                 "node {} of cluster {} has started, on release {}",

@@ -34,6 +34,8 @@ public final class Node {
     private final String logKeep;
     private SimulatedDisk data;
     private SimulatedDisk config;
+    private int generation;
+    private Node predecessor;
     private Program program;
     private Predicate<String> crashesAt;
     private boolean diskLow;
@@ -74,7 +76,7 @@ public final class Node {
             Program starting = new Program(world, this);
             Logs.speaker(starting);
             Map<String, String> settings =
-                    Map.of("node.id", "" + id, "data.dir", "data", "disk.reserve", "1k", "log.keep", logKeep);
+                    Map.of("node.id", "" + id, "data.dir", "data", "disk.reserve", "1k", "log.keep", logKeep, "node.generation", "" + generation);
             Predicate<String> later = crashesAt;
             crashesAt = null;
             try {
@@ -141,6 +143,30 @@ public final class Node {
         setDiskFaltering(0);
         data = newData;
         config = newConfig;
+    }
+
+    /** Stops the machine, and becomes a fresh one of the next generation. Gives the old one, which can be started again. */
+    public Node replace() {
+        predecessor = new Node(world, id);
+        predecessor.data = data;
+        predecessor.config = config;
+        predecessor.generation = generation++;
+        predecessor.badDisk = badDisk;
+        mount(newDisk(), newDisk());
+        return predecessor;
+    }
+
+    public int generation() {
+        return generation;
+    }
+
+    /** Whether it runs, and knows that it has been replaced or removed. */
+    public boolean isShutOut() {
+        return program != null && program.roster().directory().shutOut().isDone();
+    }
+
+    Optional<Node> predecessor() {
+        return Optional.ofNullable(predecessor);
     }
 
     /** From now on, errors of the disk on this node are no bugs. */

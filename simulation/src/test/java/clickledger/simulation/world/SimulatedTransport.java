@@ -1,5 +1,7 @@
 package clickledger.simulation.world;
 
+import java.util.function.Function;
+import clickledger.cluster.net.Hello;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.Request;
 import java.util.HashMap;
@@ -26,13 +28,13 @@ final class SimulatedTransport implements Transport {
     @Override
     public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
         program.checkAlive();
-        return world.network().call(self(), node, request, timeoutMs, program.loop(), sent -> deliver(node, sent));
+        return world.network().call(self(), node, request, timeoutMs, program.loop(), deliveryTo(node));
     }
 
     @Override
     public void send(int node, Request<?> request) {
         program.checkAlive();
-        world.network().post(self(), node, request, sent -> deliver(node, sent));
+        world.network().post(self(), node, request, deliveryTo(node));
     }
 
     @Override
@@ -53,7 +55,14 @@ final class SimulatedTransport implements Transport {
                 .thenCompose(answer -> answer);
     }
 
-    private CompletableFuture<?> deliver(int node, Request<?> request) {
-        return world.node(node).receive(callee -> callee.transport().dispatch(self(), request));
+    private Function<Request<?>, CompletableFuture<?>> deliveryTo(int node) {
+        if (node == self()) {
+            return sent -> program.node().receive(callee -> callee.transport().dispatch(node, sent));
+        }
+        Hello hello = program.roster().directory().hello(world.spec().clusterId(), node);
+        return sent -> world.machineAt(node).receive(callee -> {
+            callee.roster().directory().admit(hello, sent);
+            return callee.transport().dispatch(self(), sent);
+        });
     }
 }

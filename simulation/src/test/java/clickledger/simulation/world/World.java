@@ -122,6 +122,11 @@ public final class World {
         skippedMs += byMs;
     }
 
+    /** A machine that was replaced may have its successor's address. */
+    Node machineAt(int id) {
+        return node(id).predecessor().filter(old -> old.running() && scheduler.chance(0.1)).orElse(node(id));
+    }
+
     long elapsedMs() {
         return scheduler.nowMs() + skippedMs;
     }
