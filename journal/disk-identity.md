@@ -153,3 +153,21 @@ What the model didn't decide:
 An old mark is a ballot and an index, which no single count can order. Their sum misses an old copy with a long uncommitted tail.
 Ballot first and index second misses only a copy with a later ballot and fewer entries, so that was chosen for the peers' marks.
 A node's own old marks are kept as they are and checked exactly, since the data volume may be missing at the upgrade's first start.
+
+### Marks on every message
+
+A fault test puts back a whole machine from less than a second before. The marks that are sent each second missed it,
+so each Raft message now carries its sender's mark.
+It comes without the runs, and is taken only within the run that is held, or the one that the sender has announced as its next.
+
+### Replaced machines
+
+| option | verdict |
+|---|---|
+| Revoke the old machine's certificate | A local cluster has none, and the list would have to reach every node just as the roster does |
+| Tell machines apart by address | A replacement usually keeps the address |
+| A higher generation in the roster alone | A node with an old roster would take both machines for one until it caught up |
+| **The highest generation heard, from the roster or from any connection** | Chosen. Both ends are checked, since the old machine may also answer at its successor's address |
+
+A machine that is shut out keeps running and answers 503. If it ended, its service manager would restart it for ever, and a sender
+would see only a closed port.

@@ -1,10 +1,9 @@
 package clickledger.simulation;
 
+import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.replica.ShardId;
-import java.util.concurrent.CompletableFuture;
-import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -44,7 +44,7 @@ final class DiskFaults {
         return List.of(
                 this::empty,
                 this::replaceMachine,
-this::replaceMachineThatLivesOn,
+                this::replaceMachineThatLivesOn,
                 this::putBackOldCopy,
                 this::mountLate,
                 this::mountAllLate,
@@ -96,11 +96,9 @@ this::replaceMachineThatLivesOn,
 
     private CompletableFuture<Roster> announce(Node successor) {
         var member = world.roster().seat(successor.id()).member();
-        RosterChange change =
-                new RosterChange.Readdress(member.id(), member.peerAddress(), member.url(), null, successor.generation());
-        return world.outside()
-                .callLeader(ShardId.CONTROL, change, 1000)
-                .exceptionallyCompose(_ -> announce(successor));
+        RosterChange change = new RosterChange.Readdress(
+                member.id(), member.peerAddress(), member.url(), null, successor.generation());
+        return world.outside().callLeader(ShardId.CONTROL, change, 1000).exceptionallyCompose(_ -> announce(successor));
     }
 
     /** Its disk may be full for a while. */

@@ -35,6 +35,30 @@ class LostDiskTest {
     }
 
     @Test
+    void oneStartOfAllNodesWithoutTheirVolumesLosesNothing() throws Exception {
+        new Scenario("unmounted", 307).check(trial -> {
+            trial.machines.kill(A, B, C);
+            for (int node : trial.machines.all()) {
+                Disks.mirror(trial.machines.node(node).dataDir(), trial.scratch("volume-" + node));
+            }
+            trial.machines.destroy(A, B, C);
+            trial.machines.start(A, B, C);
+            for (int node : trial.machines.all()) {
+                trial.shards(node);
+            }
+            trial.expectOutage(A, B, C);
+
+            trial.machines.kill(A, B, C);
+            for (int node : trial.machines.all()) {
+                Disks.mirror(
+                        trial.scratch("volume-" + node),
+                        trial.machines.node(node).dataDir());
+            }
+            trial.recover(A, B, C);
+        });
+    }
+
+    @Test
     void anEmptiedNodeMakesNoMajorityWithOneThatLags() throws Exception {
         new Scenario("hard-case-emptied", 302).check(trial -> {
             confirmWithoutC(trial);

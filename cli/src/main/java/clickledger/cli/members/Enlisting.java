@@ -76,7 +76,10 @@ final class Enlisting {
         if (AdminFolder.isOne(directory)) {
             URI url = URI.create(text(old, "url"));
             NodeAddress same = new NodeAddress(url.getHost(), url.getPort(), null);
-            enlist(NodeProgress.PATH + "/" + id + "/address", address == null ? same : address, old.get("generation").intValue() + 1);
+            enlist(
+                    NodeProgress.PATH + "/" + id + "/address",
+                    address == null ? same : address,
+                    old.get("generation").intValue() + 1);
         } else {
             throw new ConfigException("to replace a local node, empty its data_dir and run: clickledger local up");
         }
@@ -143,7 +146,11 @@ final class Enlisting {
         List<Roster.Seat> seats = nodes.get("nodes")
                 .valueStream()
                 .map(node -> new Member(
-                        node.get("id").intValue(), text(node, "peer_address"), text(node, "url"), text(node, "zone"), node.get("generation").intValue()))
+                        node.get("id").intValue(),
+                        text(node, "peer_address"),
+                        text(node, "url"),
+                        text(node, "zone"),
+                        node.get("generation").intValue()))
                 .map(member -> new Roster.Seat(member, Roster.Duty.ACTIVE))
                 .toList();
         return new Roster(0, nodes.get("replicas").intValue(), 0, seats, List.of());

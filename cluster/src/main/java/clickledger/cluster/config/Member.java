@@ -10,7 +10,12 @@ import clickledger.core.io.Since;
  * @param zone nodes of one zone may fail together
  * @param generation how often the node's machine has been replaced
  */
-public record Member(int id, String peerAddress, String url, String zone, @Since(1) int generation) {
+public record Member(
+        int id,
+        String peerAddress,
+        String url,
+        String zone,
+        @Since(1) int generation) {
     public Member(int id, String peerAddress, String url, String zone) {
         this(id, peerAddress, url, zone, 0);
     }

@@ -93,7 +93,8 @@ final class Vouching {
     void advance(MarkFile.Key key, Mark offered) {
         Mark known = peers.get(key);
         if (offered.count() > known.count()
-                && (offered.run() == known.run() || new Continuation(known, offered.run()).equals(continuations.get(key)))) {
+                && (offered.run() == known.run()
+                        || new Continuation(known, offered.run()).equals(continuations.get(key)))) {
             peers.put(new MarkFile.Note(key, offered, false));
         }
     }

@@ -52,18 +52,27 @@ public sealed interface RosterChange extends Request<Roster> {
      * @param generation that of the machine which takes its place, or null if the same machine stays
      */
     @Format("roster.readdress")
-    record Readdress(int node, String peerAddress, String url, @Nullable String zone, @Nullable Integer generation) implements RosterChange {
+    record Readdress(
+            int node,
+            String peerAddress,
+            String url,
+            @Nullable String zone,
+            @Nullable Integer generation) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
             return changeSeat(roster, node, seat -> new Seat(successorOf(seat.member()), seat.duty()));
         }
 
         private Member successorOf(Member old) {
-            Member next = new Member(node, peerAddress, url, zone == null ? old.zone() : zone, generation == null ? old.generation() : generation);
+            Member next = new Member(
+                    node,
+                    peerAddress,
+                    url,
+                    zone == null ? old.zone() : zone,
+                    generation == null ? old.generation() : generation);
             if (generation != null && generation != old.generation() + 1 && !next.equals(old)) {
                 throw new Refusal(
-                        Refusal.Code.CONFLICT,
-                        "the next generation of node " + node + " is " + (old.generation() + 1));
+                        Refusal.Code.CONFLICT, "the next generation of node " + node + " is " + (old.generation() + 1));
             }
             return next;
         }

@@ -109,7 +109,9 @@ public final class RosterCopy {
     private void askNext(Transport transport) {
         machine.loop().schedule(ASK_EVERY_MS, () -> askNext(transport));
         Roster own = roster;
-        ask(transport, own.members().get(Math.floorMod(turn++, own.seats().size())).id());
+        ask(
+                transport,
+                own.members().get(Math.floorMod(turn++, own.seats().size())).id());
     }
 
     private void ask(Transport transport, int node) {

@@ -4,7 +4,6 @@ import clickledger.cluster.config.Member;
 import clickledger.core.replica.Refusal;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -2,8 +2,8 @@ package clickledger.cluster.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import clickledger.core.io.Since;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -16,7 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param toGeneration the highest that the caller has heard of
  */
 @Format("hello")
-public record Hello(int protocol, String clusterId, int fromNode, int toNode, @Since(1) int fromGeneration, @Since(1) int toGeneration) {
+public record Hello(
+        int protocol,
+        String clusterId,
+        int fromNode,
+        int toNode,
+        @Since(1) int fromGeneration,
+        @Since(1) int toGeneration) {
     /** Of the frames and headers. A change of a message raises the format version, and not this. */
     static final int PROTOCOL = 3;
 

@@ -97,8 +97,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         try {
             CompletableFuture<?> answer = node == self
                     ? deadlines.bounded(dispatch(self, request), self, timeoutMs)
-                    : linkFor(node, request)
-                            .call(request, timeoutMs);
+                    : linkFor(node, request).call(request, timeoutMs);
             return (CompletableFuture<R>) answer;
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
@@ -115,8 +114,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         if (node == self) {
             forget(dispatch(self, request));
         } else if (directory.find(node).isPresent()) {
-            linkFor(node, request)
-                    .send(request);
+            linkFor(node, request).send(request);
         }
     }
 
@@ -145,7 +143,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
         Member member = directory
                 .find(node)
                 .orElseThrow(() -> new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " is not a member"));
-        return links.computeIfAbsent(new Route(member, directory.generation(node), request.lane()), _ -> newLink(member));
+        return links.computeIfAbsent(
+                new Route(member, directory.generation(node), request.lane()), _ -> newLink(member));
     }
 
     private Link newLink(Member member) {
@@ -193,7 +192,9 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 return;
             }
             long callId = frame.callId();
-            CompletableFuture<?> handled = CompletableFuture.completedFuture(frame).thenApply(Frame::message).thenCompose(request -> {
+            CompletableFuture<?> handled = CompletableFuture.completedFuture(frame)
+                    .thenApply(Frame::message)
+                    .thenCompose(request -> {
                         directory.admit(from, request);
                         return dispatch(from.fromNode(), request);
                     });
@@ -215,8 +216,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 throw new IllegalStateException("node " + hello.fromNode() + " speaks protocol " + hello.protocol()
                         + " and this node " + Hello.PROTOCOL + "; they must run the same release");
             }
-            if (message instanceof Hello hello
-                    && hello.clusterId().equals(clusterId) && hello.toNode() == self) {
+            if (message instanceof Hello hello && hello.clusterId().equals(clusterId) && hello.toNode() == self) {
                 return hello;
             }
             throw new IllegalStateException(

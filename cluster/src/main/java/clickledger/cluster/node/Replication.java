@@ -1,7 +1,5 @@
 package clickledger.cluster.node;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.Machine;
@@ -16,6 +14,8 @@ import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The parts of a node that keep its replicas and reach the others', wired alike on a real machine and a simulated one. */
 public record Replication(Peers peers, Router router, RaftHost host) {

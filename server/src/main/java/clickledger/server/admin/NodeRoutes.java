@@ -34,7 +34,8 @@ public final class NodeRoutes {
      */
     record Nodes(long version, int replicas, boolean settled, List<NodeInfo> nodes, List<ShardPlace> shards) {}
 
-    record NodeInfo(int id, String url, String peerAddress, String zone, int generation, Roster.Duty duty, Peers.State state) {}
+    record NodeInfo(
+            int id, String url, String peerAddress, String zone, int generation, Roster.Duty duty, Peers.State state) {}
 
     record ShardPlace(String shard, List<Integer> voters, List<Integer> target, boolean inPlace) {}
 
@@ -44,7 +45,11 @@ public final class NodeRoutes {
             @Nullable String zone) {}
 
     /** With a generation, one above the node's, a new machine takes the node's place and the old one is shut out. */
-    record Successor(@Nullable String peerAddress, @Nullable String url, @Nullable String zone, @Nullable Integer generation) {}
+    record Successor(
+            @Nullable String peerAddress,
+            @Nullable String url,
+            @Nullable String zone,
+            @Nullable Integer generation) {}
 
     record DutySetting(@Nullable String duty) {}
 
@@ -79,7 +84,9 @@ public final class NodeRoutes {
     private CompletableFuture<Nodes> readdress(Call call) {
         Successor next = call.json(Successor.class);
         RosterChange.Add to = checked(new Address(next.peerAddress(), next.url(), next.zone()));
-        return audited(call, new RosterChange.Readdress(nodeId(call), to.peerAddress(), to.url(), to.zone(), next.generation()));
+        return audited(
+                call,
+                new RosterChange.Readdress(nodeId(call), to.peerAddress(), to.url(), to.zone(), next.generation()));
     }
 
     private CompletableFuture<Nodes> assign(Call call) {
@@ -143,7 +150,14 @@ public final class NodeRoutes {
                 .map(NodeView::state)
                 .findAny()
                 .orElse(Peers.State.DOWN);
-        return new NodeInfo(member.id(), member.url(), member.peerAddress(), member.zone(), member.generation(), seat.duty(), state);
+        return new NodeInfo(
+                member.id(),
+                member.url(),
+                member.peerAddress(),
+                member.zone(),
+                member.generation(),
+                seat.duty(),
+                state);
     }
 
     private static ShardPlace place(Roster.Target target, List<NodeView> heard) {

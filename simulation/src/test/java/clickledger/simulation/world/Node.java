@@ -75,8 +75,17 @@ public final class Node {
             trace("starts");
             Program starting = new Program(world, this);
             Logs.speaker(starting);
-            Map<String, String> settings =
-                    Map.of("node.id", "" + id, "data.dir", "data", "disk.reserve", "1k", "log.keep", logKeep, "node.generation", "" + generation);
+            Map<String, String> settings = Map.of(
+                    "node.id",
+                    "" + id,
+                    "data.dir",
+                    "data",
+                    "disk.reserve",
+                    "1k",
+                    "log.keep",
+                    logKeep,
+                    "node.generation",
+                    "" + generation);
             Predicate<String> later = crashesAt;
             crashesAt = null;
             try {

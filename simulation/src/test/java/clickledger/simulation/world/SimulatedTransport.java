@@ -1,6 +1,5 @@
 package clickledger.simulation.world;
 
-import java.util.function.Function;
 import clickledger.cluster.net.Hello;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.Request;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** One program's end of the simulated network. */
 final class SimulatedTransport implements Transport {

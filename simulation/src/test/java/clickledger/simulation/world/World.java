@@ -124,7 +124,9 @@ public final class World {
 
     /** A machine that was replaced may have its successor's address. */
     Node machineAt(int id) {
-        return node(id).predecessor().filter(old -> old.running() && scheduler.chance(0.1)).orElse(node(id));
+        return node(id).predecessor()
+                .filter(old -> old.running() && scheduler.chance(0.1))
+                .orElse(node(id));
     }
 
     long elapsedMs() {

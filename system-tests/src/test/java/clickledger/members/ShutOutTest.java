@@ -1,0 +1,106 @@
+package clickledger.members;
+
+import static clickledger.contract.ManualCluster.eventually;
+import static clickledger.support.Command.clickledger;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.config.NodeConfig;
+import clickledger.server.node.Node;
+import clickledger.support.Command;
+import clickledger.support.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the operations page on a cluster from {@code init}, whose nodes run in this JVM. */
+class ShutOutTest {
+    private final Map<String, Node> running = new HashMap<>();
+    private Path home;
+    private int port;
+
+    @AfterEach
+    void stopAll() {
+        running.values().forEach(Node::close);
+    }
+
+    @Test
+    @Timeout(value = 10, unit = TimeUnit.MINUTES)
+    void aMachineThatWasReplacedOrRemovedServesNothingAndHarmsNobody(@TempDir Path folder) throws IOException {
+        home = folder.resolve("cluster");
+        port = Ports.free();
+        clickledger(
+                        "init --set shards=1 --set data.dir=data --set memory.heap=512m --set memory.ids=64m --node",
+                        address(1) + "," + address(2) + "," + address(3),
+                        "--out",
+                        home)
+                .succeeded();
+        start("node-1", "node-2", "node-3");
+        awaitHealthy();
+        stop("node-3");
+        eventually()
+                .until(() -> admin("nodes replace 3 " + address(4) + " --no-wait --out " + home.resolve("new-3"))
+                                .exitCode()
+                        == 0);
+        start("new-3");
+        awaitHealthy();
+        Path log = home.resolve("new-3/data/click-0/log/raft-meta");
+        byte[] incarnation = Files.readAllBytes(log);
+
+        start("node-3");
+        awaitRefusal(3, "this machine of node 3 has been replaced");
+        stop("node-3");
+        stop("new-3");
+        start("new-3");
+        awaitHealthy();
+        assertThat(log).hasBinaryContent(incarnation);
+
+        admin("nodes add " + address(5) + " --no-wait --out " + home.resolve("node-4"))
+                .succeeded();
+        start("node-4");
+        admin("nodes remove 1").succeeded();
+        awaitRefusal(1, "node 1 has been removed");
+        awaitHealthy();
+
+        // It needs nobody to tell it again.
+        stopAll();
+        start("node-1");
+        awaitRefusal(1, "node 1 has been removed");
+    }
+
+    private void start(String... folders) throws IOException {
+        for (String folder : folders) {
+            Path settings = home.resolve(folder).resolve(NodeConfig.SETTINGS_FILE);
+            Files.writeString(settings, Files.readString(settings).replace("0.0.0.0", "127.0.0.1"));
+            running.put(folder, Node.start(NodeConfig.read(home.resolve(folder)), Node.Environment.REAL));
+        }
+    }
+
+    private void stop(String folder) {
+        running.remove(folder).close();
+    }
+
+    private void awaitHealthy() {
+        eventually().until(() -> admin("status").exitCode() == 0);
+    }
+
+    private void awaitRefusal(int machine, String why) {
+        eventually()
+                .until(() ->
+                        admin("status --url https://" + address(machine)).err().contains(why));
+    }
+
+    private Command admin(String words) {
+        return clickledger(words, "--dir", home.resolve("admin"));
+    }
+
+    private String address(int machine) {
+        return "127.0.0.1:" + (port + machine - 1);
+    }
+}
