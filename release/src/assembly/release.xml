@@ -21,11 +21,18 @@
       </includes>
       <outputDirectory>.</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>target/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <excludes>
+        <exclude>org.duckdb:duckdb_jdbc</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

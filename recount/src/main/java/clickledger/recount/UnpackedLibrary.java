@@ -10,8 +10,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * DuckDB's driver unpacks its 70 MB library into the temporary folder, and deletes it only on a clean exit. Linux keeps
- * a loaded library after its file is deleted, so this deletes it at once, and a killed node leaves nothing behind.
+ * Where a process is not started by the launcher, as in tests, DuckDB's driver unpacks its 70 MB library into the
+ * temporary folder, and deletes it only on a clean exit. Linux keeps a loaded library after its file is deleted, so this
+ * deletes it at once, and a killed node leaves nothing behind.
  */
 final class UnpackedLibrary {
     private static final Path MAPPINGS = Path.of("/proc/self/maps");

@@ -40,10 +40,11 @@ public final class NodeJvm {
                 "--sun-misc-unsafe-memory-access=allow");
     }
 
-    /** Another process of this JVM with this class path, whose two outputs are one. */
+    /** Another process of this JVM with these classes and native libraries, whose two outputs are one. */
     public static ProcessBuilder process(List<String> prefix, List<String> arguments) {
         List<String> command = new ArrayList<>(prefix);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
