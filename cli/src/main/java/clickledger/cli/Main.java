@@ -1,5 +1,9 @@
 package clickledger.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import clickledger.cli.api.StandardOutput;
 import clickledger.cli.audit.ExportCommand;
 import clickledger.cli.audit.VerifyCommand;
 import clickledger.cli.backup.BackupCommand;
@@ -73,7 +77,10 @@ public final class Main {
     }
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args.length == 0 ? new String[] {"--help"} : args));
+        CommandLine command = commandLine()
+                .setOut(StandardOutput.open())
+                .setErr(new PrintWriter(System.err, true, UTF_8));
+        System.exit(command.execute(args.length == 0 ? new String[] {"--help"} : args));
     }
 
     public static CommandLine commandLine() {
@@ -82,6 +89,7 @@ public final class Main {
         return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Path.class, Main::localPath)
+                .setExecutionStrategy(Main::run)
                 .setParameterExceptionHandler((wrong, _) -> {
                     CommandLine command = wrong.getCommandLine();
                     String help = command.getCommandSpec().qualifiedName() + " --help";
@@ -92,6 +100,22 @@ public final class Main {
                     command.getErr().println("clickledger: " + describe(Refusal.unwrap(failure)));
                     return CommandLine.ExitCode.SOFTWARE;
                 });
+    }
+
+    private static int run(CommandLine.ParseResult parsed) {
+        CommandLine root = parsed.commandSpec().commandLine();
+        for (String argument : parsed.originalArgs()) {
+            // The JVM has put this in place of bytes that it couldn't decode, and a search for it would find nothing.
+            if (argument.indexOf('\uFFFD') >= 0) {
+                throw new CommandLine.ParameterException(
+                        root, "'" + argument + "' is not text in this locale's encoding; use UTF-8, and LC_ALL=C.UTF-8");
+            }
+        }
+        try {
+            return new CommandLine.RunLast().execute(parsed);
+        } catch (UncheckedIOException helpNotWritten) {
+            throw new CommandLine.ExecutionException(root, describe(helpNotWritten), helpNotWritten);
+        }
     }
 
     /** As a path, {@code s3://bucket} would quietly be a folder named {@code s3:}. */

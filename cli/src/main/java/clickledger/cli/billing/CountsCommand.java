@@ -1,10 +1,12 @@
 package clickledger.cli.billing;
 
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import clickledger.server.http.Values;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
@@ -32,7 +34,7 @@ public final class CountsCommand implements Callable<Integer> {
     @Option(
             names = "--from",
             paramLabel = "TIME",
-            description = "Windows from this time on (the 24 hours up to the next full hour).")
+            description = "Windows from this time on (24 hours before --to, from the start of that hour or day).")
     private @Nullable String from;
 
     @Option(names = "--to", paramLabel = "TIME", description = "Windows before this time (the next full hour).")
@@ -69,7 +71,7 @@ public final class CountsCommand implements Callable<Integer> {
         try (ClickLedgerClient client = Downloads.open(cluster)) {
             Query query = query(client);
             if (csv) {
-                Downloads.save(client, query, null, output);
+                Downloads.save(client.download(query.text(), Downloads.CSV), null, output);
                 return 0;
             }
             String list = subject.byAd ? "ads" : "windows";
@@ -94,10 +96,22 @@ public final class CountsCommand implements Callable<Integer> {
         if (from != null && to != null) {
             return query.with("from", from).with("to", to);
         }
-        Instant now = Instant.parse(client.get("/v1/status").get("now").stringValue());
-        Instant end = now.truncatedTo(ChronoUnit.HOURS).plus(Duration.ofHours(1));
-        return query.with("from", from != null ? from : end.minus(Duration.ofDays(1)))
-                .with("to", to != null ? to : end);
+        JsonNode status = client.get("/v1/status");
+        ZoneId zone = ZoneId.of(status.required("billing").required("zone").stringValue());
+        ZonedDateTime end = to != null
+                ? Instant.ofEpochMilli(Values.timeMs("--to", to)).atZone(zone)
+                : now(status).atZone(zone).truncatedTo(ChronoUnit.HOURS).plusHours(1);
+        // A row stands for its whole step, and steps begin in the billing zone.
+        ChronoUnit unit = step.equals("day") && !subject.byAd ? ChronoUnit.DAYS : ChronoUnit.HOURS;
+        Instant start = end.minusDays(1).truncatedTo(unit).toInstant();
+        return query.with("from", from != null ? from : start).with("to", end.toInstant());
+    }
+
+    private static Instant now(JsonNode status) {
+        if (!status.hasNonNull("now")) {
+            throw new IllegalStateException("the cluster can't tell its time just now; give --to");
+        }
+        return Instant.parse(status.required("now").stringValue());
     }
 
     private void print(JsonNode all, String list) {

@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
                 "Append all new ledger entries to an NDJSON file, each exactly once. It may be stopped at any time.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class FeedCommand implements Callable<Integer> {
-    private static final int PAGE_ENTRIES = 10_000;
+    static final int PAGE_ENTRIES = 10_000;
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
     @Parameters(paramLabel = "FILE", description = "The entries. FILE.cursor says where to go on.")

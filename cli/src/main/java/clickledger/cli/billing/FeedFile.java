@@ -1,15 +1,22 @@
 package clickledger.cli.billing;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import clickledger.storage.disk.Durable;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -17,44 +24,58 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * A file of feed entries, and beside it a mark: the feed's cursor and the file's length at that cursor. Whatever lies
  * past the mark was cut short by a crash, and is fetched again. So the file has each entry exactly once.
+ *
+ * <p>While it is open, the file may be rotated by emptying or renaming it. The entries then go on in a new one.
  */
 final class FeedFile implements AutoCloseable {
+    private static final String ENTRY_START = "{\"entry_id\":";
+    private static final int CHECKED_BYTES = 1024;
+
+    private final Path file;
     private final Path markFile;
-    private final FileChannel entries;
+    private Opened opened;
     private Mark mark;
 
-    record Mark(@Nullable String cursor, long bytes) {}
+    /** @param checksum of the last bytes before the mark, to tell this file from another; may be left out */
+    record Mark(@Nullable String cursor, long bytes, @Nullable Long checksum) {}
 
-    private FeedFile(Path markFile, FileChannel entries, Mark mark) {
-        this.markFile = markFile;
-        this.entries = entries;
-        this.mark = mark;
+    /** Appending leaves no hole of NULs if the file is emptied just before a write, but can't be combined with reading. */
+    private record Opened(FileChannel writer, FileChannel reader, @Nullable Object key) implements AutoCloseable {
+        static Opened at(Path file) throws IOException {
+            FileChannel writer = FileChannel.open(file, CREATE, APPEND);
+            try {
+                if (writer.tryLock() == null) {
+                    throw new IOException("another process is writing " + file);
+                }
+                return new Opened(writer, FileChannel.open(file), keyOf(file));
+            } catch (IOException | RuntimeException e) {
+                writer.close();
+                throw e;
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            try (reader) {
+                writer.close();
+            }
+        }
+    }
+
+    private FeedFile(Path file) throws IOException {
+        this.file = file;
+        markFile = file.toAbsolutePath().resolveSibling(file.getFileName() + ".cursor");
+        mark = new Mark(null, 0, null);
+        opened = Opened.at(file);
     }
 
     static FeedFile open(Path file) throws IOException {
-        Path markFile = file.toAbsolutePath().resolveSibling(file.getFileName() + ".cursor");
-        FileChannel entries = FileChannel.open(file, CREATE, WRITE);
+        FeedFile feed = new FeedFile(file);
         try {
-            if (entries.tryLock() == null) {
-                throw new IOException("another process is writing " + file);
-            }
-            boolean resumed = Files.exists(markFile);
-            if (!resumed && entries.size() > 0) {
-                throw new IOException(file + " is not empty, and there is no " + markFile + " to resume it from");
-            }
-            Mark mark = resumed
-                    ? JsonMapper.shared().readValue(Files.readAllBytes(markFile), Mark.class)
-                    : new Mark(null, 0);
-            if (entries.size() < mark.bytes()) {
-                throw new IOException(
-                        file + " is shorter than " + markFile + " says; to go on in a new file, set bytes to 0 there");
-            }
-            entries.truncate(mark.bytes()).position(mark.bytes());
-            FeedFile opened = new FeedFile(markFile, entries, mark);
-            opened.moveMark(mark.cursor());
-            return opened;
+            feed.resume();
+            return feed;
         } catch (IOException | RuntimeException e) {
-            entries.close();
+            feed.close();
             throw e;
         }
     }
@@ -65,22 +86,93 @@ final class FeedFile implements AutoCloseable {
     }
 
     void append(JsonNode page) throws IOException {
+        followRotation();
         StringBuilder lines = new StringBuilder();
         page.get("entries").forEach(entry -> lines.append(entry).append('\n'));
         for (ByteBuffer bytes = UTF_8.encode(lines.toString()); bytes.hasRemaining(); ) {
-            entries.write(bytes);
+            opened.writer.write(bytes);
         }
-        entries.force(true);
+        opened.writer.force(true);
         moveMark(page.get("next_cursor").stringValue());
-    }
-
-    private void moveMark(@Nullable String cursor) throws IOException {
-        mark = new Mark(cursor, entries.position());
-        Durable.replace(markFile, JsonMapper.shared().writeValueAsBytes(mark));
     }
 
     @Override
     public void close() throws IOException {
-        entries.close();
+        opened.close();
+    }
+
+    private void resume() throws IOException {
+        long size = opened.writer.size();
+        if (Files.exists(markFile)) {
+            mark = JsonMapper.shared().readValue(Files.readAllBytes(markFile), Mark.class);
+        } else if (size > 0) {
+            throw new IOException(file + " is not empty, and there is no " + markFile + " to resume it from");
+        }
+        if (size < mark.bytes()) {
+            throw new IOException(
+                    file + " is shorter than " + markFile + " says; to go on in a new file, set bytes to 0 there");
+        }
+        boolean sameFile = mark.bytes() == 0 || mark.checksum() == null || mark.checksum() == checksumAt(mark.bytes());
+        if (!sameFile || !hasOnlyOnePageAfterMark()) {
+            throw changedByAnother();
+        }
+        opened.writer.truncate(mark.bytes());
+        moveMark(mark.cursor());
+    }
+
+    private void followRotation() throws IOException {
+        boolean renamed = !Objects.equals(keyOf(file), opened.key);
+        if (renamed) {
+            opened.close();
+            opened = Opened.at(file);
+        }
+        long size = opened.writer.size();
+        if (size == 0 && mark.bytes() > 0) {
+            moveMark(mark.cursor());
+        } else if (size != (renamed ? 0 : mark.bytes())) {
+            throw changedByAnother();
+        }
+    }
+
+    /** Only what an interrupted {@link #append} can leave may be cut off. A power loss may turn some of it into NULs. */
+    private boolean hasOnlyOnePageAfterMark() throws IOException {
+        // Not closed, since closing any channel of a file ends this process's lock on it.
+        BufferedReader tail = new BufferedReader(Channels.newReader(opened.reader.position(mark.bytes()), ISO_8859_1));
+        int lines = 0;
+        for (String line = tail.readLine(); line != null; line = tail.readLine()) {
+            String written = line.split("\0", 2)[0];
+            if (++lines > FeedCommand.PAGE_ENTRIES
+                    || !(written.startsWith(ENTRY_START) || ENTRY_START.startsWith(written))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void moveMark(@Nullable String cursor) throws IOException {
+        long size = opened.writer.size();
+        mark = new Mark(cursor, size, checksumAt(size));
+        Durable.replace(markFile, JsonMapper.shared().writeValueAsBytes(mark));
+    }
+
+    private long checksumAt(long end) throws IOException {
+        ByteBuffer last = ByteBuffer.allocate((int) Math.min(CHECKED_BYTES, end));
+        opened.reader.read(last, end - last.capacity());
+        CRC32C checksum = new CRC32C();
+        checksum.update(last.flip());
+        return checksum.getValue();
+    }
+
+    private IOException changedByAnother() {
+        return new IOException("something else has changed " + file + ", so it is left as it is; to go on in a new file,"
+                + " move it away and set bytes to 0 in " + markFile);
+    }
+
+    private static @Nullable Object keyOf(Path file) throws IOException {
+        try {
+            return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+        } catch (NoSuchFileException _) {
+            return null;
+        }
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.cli.billing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
@@ -25,8 +26,14 @@ public final class InvoiceCommand {
     private static final String TO = "Write to this file (standard output).";
 
     enum Format {
-        CSV,
-        NDJSON
+        CSV(Downloads.CSV),
+        NDJSON("application/x-ndjson");
+
+        private final String mediaType;
+
+        Format(String mediaType) {
+            this.mediaType = mediaType;
+        }
     }
 
     @Command(name = "show", description = "Show one invoice with all its lines.")
@@ -59,7 +66,13 @@ public final class InvoiceCommand {
             @Mixin Output output)
             throws IOException {
         try (ClickLedgerClient client = Downloads.open(cluster)) {
-            Downloads.save(client, Query.of("/v1/periods/%s/invoices/%s/print", period, advertiser), file, output);
+            Query query = Query.of("/v1/periods/%s/invoices/%s/print", period, advertiser);
+            byte[] page = client.download(query.text(), "text/html");
+            // A proxy's own page is HTML too.
+            if (!new String(page, UTF_8).contains("<title>Invoice ")) {
+                throw new IOException("the answer is a page, but no invoice; check the URL, and any proxy on the way");
+            }
+            Downloads.save(page, file, output);
         }
     }
 
@@ -95,7 +108,7 @@ public final class InvoiceCommand {
             throws IOException {
         String name = (lines ? "lines." : "invoices.") + format.name().toLowerCase(Locale.ROOT);
         try (ClickLedgerClient client = Downloads.open(cluster)) {
-            Downloads.save(client, Query.of("/v1/periods/%s/%s", period, name), file, output);
+            Downloads.save(client.download(Query.of("/v1/periods/%s/%s", period, name).text(), format.mediaType), file, output);
         }
     }
 }

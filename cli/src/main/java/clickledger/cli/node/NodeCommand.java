@@ -1,5 +1,7 @@
 package clickledger.cli.node;
 
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.server.node.Node;
 import java.io.IOException;
@@ -12,6 +14,9 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run one node until it gets SIGTERM.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class NodeCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec command;
+
     @Option(names = "--config", required = true, paramLabel = "DIR", description = "The node's folder from init.")
     Path configDir;
 
@@ -25,7 +30,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeConfig config = NodeConfig.read(configDir);
         config.checkOnThisMachine();
         if (printJvmOptions) {
-            System.out.println(String.join("\n", NodeJvm.options(config)));
+            command.commandLine().getOut().println(String.join("\n", NodeJvm.options(config)));
         } else {
             run(config, Node.Environment.REAL);
         }

@@ -1,0 +1,85 @@
+package clickledger.cli.billing;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class FeedFileTest {
+    private Path file;
+
+    @BeforeEach
+    void writeOneEntry(@TempDir Path folder) throws IOException {
+        file = folder.resolve("entries.ndjson");
+        try (FeedFile feed = FeedFile.open(file)) {
+            feed.append(page("1"));
+        }
+    }
+
+    @Test
+    void goesOnAtTheStartOfAFileThatWasEmptied() throws IOException {
+        try (FeedFile feed = FeedFile.open(file)) {
+            Files.write(file, new byte[0]);
+            feed.append(page("2"));
+        }
+        try (FeedFile feed = FeedFile.open(file)) {
+            assertThat(feed.cursor()).isEqualTo("after 2");
+            feed.append(page("3"));
+        }
+        assertThat(Files.readString(file)).isEqualTo(line("2") + line("3"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void goesOnInANewFileAfterARename(boolean createdForIt) throws IOException {
+        Path rotated = file.resolveSibling("entries.1");
+        try (FeedFile feed = FeedFile.open(file)) {
+            Files.move(file, rotated);
+            if (createdForIt) {
+                Files.createFile(file);
+            }
+            feed.append(page("2"));
+        }
+        FeedFile.open(file).close();
+        assertThat(Files.readString(rotated)).isEqualTo(line("1"));
+        assertThat(Files.readString(file)).isEqualTo(line("2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"entry_id\":\"2\"}\n{\"ent", "{\"entry_id\":\"2\0\0\0", "\0\0\0"})
+    void cutsOffWhatACrashLeft(String tail) throws IOException {
+        Files.writeString(file, tail, APPEND);
+        FeedFile.open(file).close();
+        assertThat(Files.readString(file)).isEqualTo(line("1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"entry_id\":\"1\"}\nmy notes\n", "{\"entry_id\":\"8\"}\n{\"entry_id\":\"9\"}\n"})
+    void leavesAloneWhatItDidNotWrite(String content) throws IOException {
+        try (FeedFile feed = FeedFile.open(file)) {
+            Files.writeString(file, content);
+            assertThatThrownBy(() -> feed.append(page("2"))).hasMessageContaining("something else has changed");
+        }
+        assertThatThrownBy(() -> FeedFile.open(file)).hasMessageContaining("something else has changed");
+        assertThat(Files.readString(file)).isEqualTo(content);
+    }
+
+    private static String line(String entryId) {
+        return "{\"entry_id\":\"" + entryId + "\"}\n";
+    }
+
+    private static JsonNode page(String entryId) {
+        return JsonMapper.shared()
+                .readTree("{\"entries\": [" + line(entryId) + "], \"next_cursor\": \"after " + entryId + "\"}");
+    }
+}
