@@ -2,6 +2,15 @@
 groups:
   - name: clickledger
     rules:
+      # The other alerts need a node to report. Targets that have vanished from discovery count as down for a day.
+      - alert: ClusterDown
+        expr: (max(up{job="clickledger"}) or 0 * max(max_over_time(up{job="clickledger"}[1d]))) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node answers."
+          runbook: docs/runbooks.md#clusterdown
+
       - alert: ShardHasNoLeader
         expr: max by (shard) (clickledger_shard_has_leader) == 0
         for: 30s
@@ -48,8 +57,12 @@ groups:
           summary: "{{ $labels.instance }} is down."
           runbook: docs/runbooks.md#nodedown
 
+      # The second line catches a voter that has gone. It compares with a number that held for an hour, as a move's doesn't.
       - alert: ShardLacksReplicas
-        expr: max by (shard) (clickledger_shard_serving_voters) < max by (shard) (max_over_time(clickledger_shard_voters[1h]))
+        expr: |
+          max by (shard) (clickledger_shard_serving_voters) < max by (shard) (clickledger_shard_voters)
+            or max by (shard) (clickledger_shard_serving_voters)
+              < max_over_time(min_over_time(max by (shard) (clickledger_shard_voters)[1h:1m])[1h:1m])
         for: 15m
         labels: {severity: page}
         annotations:
@@ -109,6 +122,14 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is near its reserve, or will be within 12 hours."
           runbook: docs/runbooks.md#diskfilling
+
+      - alert: SideDiskFull
+        expr: clickledger_side_disk_low == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.disk }} disk of {{ $labels.instance }} is nearly full."
+          runbook: docs/runbooks.md#sidediskfull
 
       - alert: FileRepaired
         expr: increase(clickledger_repaired_files_total[1h]) > 0

@@ -27,6 +27,7 @@ tests:
       - {series: 'clickledger_disk_free_bytes', values: 90000-10x30}
       - {series: 'clickledger_repaired_files_total', values: 1x30}
       - {series: 'clickledger_damaged_files', values: 0x30}
+      - {series: 'clickledger_side_disk_low{disk="cold"}', values: 0x30}
       - {series: 'clickledger_clock_agrees', values: 1x30}
       - {series: 'clickledger_clock_lag_seconds', values: 4x20 900 4x8}
     promql_expr_test:
@@ -59,12 +60,14 @@ tests:
       - {series: 'clickledger_disk_free_bytes', values: 90000-200x30}
       - {series: 'clickledger_repaired_files_total', values: 0x20 1x9}
       - {series: 'clickledger_damaged_files', values: 1x30}
+      - {series: 'clickledger_side_disk_low{disk="cold"}', values: 1x30}
       - {series: 'clickledger_clock_agrees', values: 0x30}
       - {series: 'clickledger_clock_lag_seconds', values: 259200x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples:
+          - {labels: '{alertname="ClusterDown"}', value: 1}
           - {labels: '{alertname="ShardHasNoLeader"}', value: 1}
           - {labels: '{alertname="WritesRefused"}', value: 1}
           - {labels: '{alertname="ConfirmationsSlow"}', value: 1}
@@ -78,7 +81,32 @@ tests:
           - {labels: '{alertname="ArchiveBehind"}', value: 1}
           - {labels: '{alertname="SealLate"}', value: 1}
           - {labels: '{alertname="DiskFilling"}', value: 1}
+          - {labels: '{alertname="SideDiskFull"}', value: 1}
           - {labels: '{alertname="FileRepaired"}', value: 1}
           - {labels: '{alertname="FileDamaged"}', value: 1}
           - {labels: '{alertname="ClockWrong"}', value: 1}
           - {labels: '{alertname="ClusterTimeApart"}', value: 1}
+  - name: one node down pages nobody; all down does, also once they have left discovery
+    interval: 1m
+    input_series:
+      - {series: 'up{job="clickledger", instance="a"}', values: 0x30 stale}
+      - {series: 'up{job="clickledger", instance="b"}', values: 1x10 0x19 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="ClusterDown"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 90m
+        exp_samples: [{labels: '{alertname="ClusterDown"}', value: 1}]
+  - name: a finished move pages nobody, though its new node first saw four voters
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_shard_voters{shard="s", instance="a"}', values: 3x4 4x9 3x45}
+      - {series: 'clickledger_shard_serving_voters{shard="s", instance="a"}', values: 3x4 4x9 3x45}
+      - {series: 'clickledger_shard_voters{shard="s", instance="new"}', values: _x5 4x9 3x45}
+      - {series: 'clickledger_shard_serving_voters{shard="s", instance="new"}', values: _x5 4x9 3x45}
+    alert_rule_test:
+      - {alertname: ShardLacksReplicas, eval_time: 45m, exp_alerts: []}

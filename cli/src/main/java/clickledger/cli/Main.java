@@ -1,8 +1,7 @@
 package clickledger.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.PrintWriter;
-import java.io.UncheckedIOException;
+
 import clickledger.cli.api.StandardOutput;
 import clickledger.cli.audit.ExportCommand;
 import clickledger.cli.audit.VerifyCommand;
@@ -26,6 +25,8 @@ import clickledger.cli.status.StatusCommand;
 import clickledger.cli.token.TokenCommand;
 import clickledger.core.replica.Refusal;
 import clickledger.server.node.Node;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -77,9 +78,8 @@ public final class Main {
     }
 
     public static void main(String[] args) {
-        CommandLine command = commandLine()
-                .setOut(StandardOutput.open())
-                .setErr(new PrintWriter(System.err, true, UTF_8));
+        CommandLine command =
+                commandLine().setOut(StandardOutput.open()).setErr(new PrintWriter(System.err, true, UTF_8));
         System.exit(command.execute(args.length == 0 ? new String[] {"--help"} : args));
     }
 
@@ -108,7 +108,8 @@ public final class Main {
             // The JVM has put this in place of bytes that it couldn't decode, and a search for it would find nothing.
             if (argument.indexOf('\uFFFD') >= 0) {
                 throw new CommandLine.ParameterException(
-                        root, "'" + argument + "' is not text in this locale's encoding; use UTF-8, and LC_ALL=C.UTF-8");
+                        root,
+                        "'" + argument + "' is not text in this locale's encoding; use UTF-8, and LC_ALL=C.UTF-8");
             }
         }
         try {

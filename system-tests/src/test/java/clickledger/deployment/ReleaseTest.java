@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -137,6 +138,85 @@ class ReleaseTest {
 
         succeed("touch lib/clickledger-core-*.jar");
         assertThat(succeed(options)).doesNotContain("AOTCache");
+    }
+
+    @Test
+    void aNodeArchivesAndSealsWithNoTemporaryFolderAndInAnyLocale() throws Exception {
+        Files.writeString(home.resolve("clicks.csv"), """
+                click_id,advertiser_id,ad_id,event_time,cost_micros,source
+                c,17,1,2027-01-05T12:00:00Z,250000,Zürich
+                """);
+        String said = succeed("""
+                touch no-folder
+                export JAVA_TOOL_OPTIONS=-Djava.io.tmpdir=$PWD/no-folder LC_ALL=C
+                cl() { ./clickledger "$@" --dir .local/demo 2>> errors.txt || { cat errors.txt; return 1; }; }
+                cl local up --nodes 1 --port %1$d --manual-clock 2027-01-05T12:00:00Z
+                cl import clicks.csv
+                cl clicks 17 1 --from 2027-01-05T00:00:00Z --to 2027-01-06T00:00:00Z --source $'Z\\303\\274rich'
+                curl -fsS --retry 9 http://127.0.0.1:%1$d/v1/clock -d '{"now": "2027-01-06T07:00:00Z"}' \
+                  -H "Authorization: Bearer $(cat .local/demo/admin.token)"
+                until cl invoice export 2027-01-05 > invoices.csv; do sleep 0.2; done
+                cl export --period 2027-01-05 --out export
+                ./clickledger verify export --scratch scratch
+                cat invoices.csv
+                """.formatted(port));
+        assertThat(said).contains("c,17,1,2027-01-05T12:00:00Z,250000,Zürich,").containsPattern("total,.*250000");
+    }
+
+    @Test
+    void aWarningOfTheJvmIsNeitherAnOptionNorAResult() throws Exception {
+        succeed("./clickledger init --out cluster --set data.dir=data --set memory.heap=512m --node 127.0.0.1:" + port);
+        // The JVM warns that this file is no archive, and logs the choice of its collector.
+        String noisy = "export JAVA_TOOL_OPTIONS='-XX:SharedArchiveFile=README.md -Xlog:gc'; ";
+        succeed("sed -i s/0.0.0.0/127.0.0.1/ cluster/node-1/node.properties");
+        nodes.put(
+                1,
+                shell(noisy + "exec ./clickledger node --config cluster/node-1")
+                        .redirectOutput(home.resolve("node-1.log").toFile())
+                        .start());
+        awaitHealthy();
+
+        assertThat(succeed(noisy + "./clickledger token create sender --role ingest --dir cluster/admin > token"))
+                .contains("[warning]");
+        assertThat(Files.readString(home.resolve("token"))).matches("\\S+\n");
+        assertThat(run("./clickledger load --duration 1s --dir cluster/admin").text())
+                .contains("is for production");
+    }
+
+    @Test
+    void outputThatIsLostIsAFailure() throws Exception {
+        for (String command : List.of("--version", "void --dry-run - <<< $'click_id\\nc'")) {
+            assertThat(run("./clickledger " + command + " > /dev/full"))
+                    .isEqualTo(new Ended(1, "clickledger: cannot write to standard output: No space left on device\n"));
+        }
+        assertThat(run("LC_ALL=C ./clickledger status --url $'http://Z\\374rich'")
+                        .text())
+                .contains("is not text");
+    }
+
+    @Test
+    void aFullColdOrConfigurationDiskShowsInTheStatusAndTheMetrics() throws Exception {
+        assumeTrue(run("unshare -Urm true").exitCode() == 0, "unshare can't make a mount namespace here");
+        succeed("./clickledger init --out cluster --set data.dir=$PWD/data --set cold.dir=$PWD/cold/files"
+                + " --set memory.heap=512m --set purpose=test --node 127.0.0.1:" + port);
+        succeed("mkdir cold config && sed -i s/0.0.0.0/127.0.0.1/ cluster/node-1/node.properties");
+        nodes.put(
+                1,
+                shell("""
+                exec unshare -Urm sh -ec 'mount -t tmpfs -o size=8m small cold; mount -t tmpfs -o size=8m small config
+                  cp cluster/node-1/* config; exec ./clickledger node --config config'
+                """).redirectOutput(home.resolve("node-1.log").toFile()).start());
+        awaitHealthy();
+        succeed("./clickledger load --duration 1s --rate 100 --scale 0.001 --check 0 --dir cluster/admin");
+
+        succeed("cd /proc/%d/cwd; for disk in cold config; do ! cat /dev/zero > $disk/ballast; done"
+                .formatted(nodes.get(1).pid()));
+        eventually()
+                .untilAsserted(() -> assertThat(
+                                run("./clickledger status --dir cluster/admin").text())
+                        .contains("UNHEALTHY", "KiB left on its cold disk", "KiB left on its configuration disk"));
+        assertThat(succeed("curl -sS --cacert cluster/admin/ca.pem https://127.0.0.1:" + port + "/metrics"))
+                .contains("side_disk_low{disk=\"cold\"} 1", "side_disk_low{disk=\"config\"} 1");
     }
 
     private void start(int id, String configDir) throws Exception {

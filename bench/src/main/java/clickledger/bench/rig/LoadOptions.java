@@ -160,6 +160,7 @@ final class LoadOptions {
     }
 
     LoadReport run(ClusterOptions cluster, Progress.Listener listener) throws IOException {
+        ProductionGuard.check(cluster, clicksOnly);
         if (clicksOnly) {
             LoadPlan plan = plan(false, () -> {
                 throw new IllegalArgumentException("--clicks-only knows no shards");

@@ -55,6 +55,11 @@ public final class ClusterOptions {
         return directory != null || !urls.isEmpty();
     }
 
+    /** Whether the cluster is found by a local cluster's folder alone. */
+    public boolean isLocal() {
+        return urls.isEmpty() && directory != null && !AdminFolder.isOne(directory);
+    }
+
     public Optional<Path> directory() {
         return Optional.ofNullable(directory);
     }

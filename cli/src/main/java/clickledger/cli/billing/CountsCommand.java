@@ -1,13 +1,13 @@
 package clickledger.cli.billing;
 
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
-import clickledger.server.http.Values;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
+import clickledger.server.http.Values;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -37,10 +37,14 @@ final class FeedFile implements AutoCloseable {
     private Mark mark;
 
     /** @param checksum of the last bytes before the mark, to tell this file from another; may be left out */
-    record Mark(@Nullable String cursor, long bytes, @Nullable Long checksum) {}
+    record Mark(
+            @Nullable String cursor, long bytes, @Nullable Long checksum) {}
 
     /** Appending leaves no hole of NULs if the file is emptied just before a write, but can't be combined with reading. */
-    private record Opened(FileChannel writer, FileChannel reader, @Nullable Object key) implements AutoCloseable {
+    private record Opened(
+            FileChannel writer,
+            FileChannel reader,
+            @Nullable Object key) implements AutoCloseable {
         static Opened at(Path file) throws IOException {
             FileChannel writer = FileChannel.open(file, CREATE, APPEND);
             try {
@@ -164,8 +168,9 @@ final class FeedFile implements AutoCloseable {
     }
 
     private IOException changedByAnother() {
-        return new IOException("something else has changed " + file + ", so it is left as it is; to go on in a new file,"
-                + " move it away and set bytes to 0 in " + markFile);
+        return new IOException(
+                "something else has changed " + file + ", so it is left as it is; to go on in a new file,"
+                        + " move it away and set bytes to 0 in " + markFile);
     }
 
     private static @Nullable Object keyOf(Path file) throws IOException {

@@ -1,6 +1,7 @@
 package clickledger.cli.billing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
@@ -108,7 +109,10 @@ public final class InvoiceCommand {
             throws IOException {
         String name = (lines ? "lines." : "invoices.") + format.name().toLowerCase(Locale.ROOT);
         try (ClickLedgerClient client = Downloads.open(cluster)) {
-            Downloads.save(client.download(Query.of("/v1/periods/%s/%s", period, name).text(), format.mediaType), file, output);
+            Downloads.save(
+                    client.download(Query.of("/v1/periods/%s/%s", period, name).text(), format.mediaType),
+                    file,
+                    output);
         }
     }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -88,7 +89,12 @@ public final class LocalCluster {
         List<Member> members = IntStream.rangeClosed(1, nodes)
                 .mapToObj(id -> member(id, port, dialledPort.applyAsInt(id), shape.tls))
                 .toList();
-        Founding founding = Founding.of(members, shape.settings, shape.manualClock, !shape.tls);
+        Map<String, String> settings = new HashMap<>(shape.settings);
+        if (shape.tls) {
+            // Its nodes can't tell it from a cluster of separate machines.
+            settings.put(Setting.PURPOSE.name(), "test");
+        }
+        Founding founding = Founding.of(members, settings, shape.manualClock, !shape.tls);
         for (Member member : members) {
             LocalNode node = new LocalNode(member.id(), directory.resolve(NODE_PREFIX + member.id()));
             NodeConfig.create(

@@ -9,6 +9,7 @@ import clickledger.cli.local.LocalNode;
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.NodeAddress;
 import clickledger.client.ClickLedgerClient;
+import clickledger.client.http.BaseUrl;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Setting;
@@ -74,8 +75,8 @@ final class Enlisting {
             throw new ConfigException("node " + id + " is up; stop it for good first, or add one and remove this one");
         }
         if (AdminFolder.isOne(directory)) {
-            URI url = URI.create(text(old, "url"));
-            NodeAddress same = new NodeAddress(url.getHost(), url.getPort(), null);
+            BaseUrl url = BaseUrl.of(URI.create(text(old, "url")));
+            NodeAddress same = new NodeAddress(url.host(), url.port(), null);
             enlist(
                     NodeProgress.PATH + "/" + id + "/address",
                     address == null ? same : address,

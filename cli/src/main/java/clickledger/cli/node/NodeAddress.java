@@ -17,7 +17,7 @@ public record NodeAddress(String host, int port, @Nullable String zone) {
 
     private static final int DEFAULT_PORT = 7400;
     private static final Pattern PATTERN =
-            Pattern.compile("([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+])(?::(\\d{1,5}))?(?:@([\\w.-]+))?");
+            Pattern.compile("([\\w.-]+|\\[[0-9A-Fa-f:]+])(?::(\\d{1,5}))?(?:@([\\w.-]+))?");
 
     public Member member(int id) {
         return new Member(

@@ -1,14 +1,14 @@
 package clickledger.cli.node;
 
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.server.node.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Runs one node in the foreground. */
 @Command(name = "node", description = "Run one node until it gets SIGTERM.")

@@ -84,6 +84,8 @@ class DownloadsTest {
         return Main.commandLine()
                 .setOut(new PrintWriter(out))
                 .setErr(new PrintWriter(err))
-                .execute((command + " --url http://127.0.0.1:" + server.getAddress().getPort()).split(" "));
+                .execute((command + " --url http://127.0.0.1:"
+                                + server.getAddress().getPort())
+                        .split(" "));
     }
 }

@@ -25,7 +25,9 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
     public static Restore of(BackupFolder folder, @Nullable String name, Map<String, String> settings)
             throws IOException {
         for (Setting<?> fixed : Setting.OF_CLUSTER) {
-            if (settings.containsKey(fixed.name()) && !fixed.equals(Setting.REPLICAS)) {
+            if (settings.containsKey(fixed.name())
+                    && !fixed.equals(Setting.REPLICAS)
+                    && !fixed.equals(Setting.PURPOSE)) {
                 throw new ConfigException("setting " + fixed.name() + " comes from the backup, and cannot change");
             }
         }

@@ -102,6 +102,12 @@ public record ClusterDefinition(
                 same, replicas, founders, adminTokenSha256, local, settings, new Origin(old.clusterId(), snapshot));
     }
 
+    /** Whether it may be sent generated traffic, which it bills like any other. */
+    public boolean forTests() {
+        String purpose = settings.getOrDefault(Setting.PURPOSE.name(), Setting.PURPOSE.fallback());
+        return local || spec.manualClock() || Setting.PURPOSE.parse(purpose) == Setting.Purpose.TEST;
+    }
+
     public Placement placement() {
         return new Placement(spec, founders, replicas);
     }

@@ -31,6 +31,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Integer> SHARDS = number("shards", "", 1, Partitions.COUNT);
     public static final Setting<Integer> REPLICAS = number("replicas", "", 1, 7);
     public static final Setting<Integer> SEGMENT_ROWS = number("segment.rows", "1000000", 1000, 4_000_000);
+    public static final Setting<Purpose> PURPOSE = choice("purpose", "production", Purpose.class);
 
     public static final Setting<Integer> NODE_ID = number("node.id", "", 1, 10_000);
     public static final Setting<Integer> NODE_GENERATION = number("node.generation", "0", 0, 1_000_000);
@@ -57,7 +58,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
 
     /** Fixed when the cluster is created. */
     public static final List<Setting<?>> OF_CLUSTER =
-            List.of(BILLING_ZONE, BILLING_GRACE, BILLING_CURRENCY, SALTING, SHARDS, REPLICAS, SEGMENT_ROWS);
+            List.of(BILLING_ZONE, BILLING_GRACE, BILLING_CURRENCY, SALTING, SHARDS, REPLICAS, SEGMENT_ROWS, PURPOSE);
 
     /** Read from {@code node.properties} at each start. */
     public static final List<Setting<?>> OF_NODE = List.of(
@@ -81,6 +82,12 @@ public record Setting<T>(String name, String fallback, String expected, Function
             COLD_DIR,
             COPY_RATE,
             SCRUB_RATE);
+
+    /** Whether a cluster's bills are real. */
+    public enum Purpose {
+        PRODUCTION,
+        TEST
+    }
 
     /** Who ends the TLS connections of clients. */
     public enum TlsEnd {

@@ -1,7 +1,6 @@
 package clickledger.cluster.config;
 
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -15,6 +14,7 @@ import java.util.stream.Collectors;
 /** Reads the values of settings. Wrong text is an {@link IllegalArgumentException} or a parse exception. */
 public final class SettingText {
     private static final Pattern DURATION = Pattern.compile("(\\d+d)?((?:\\d+[hms])*)");
+    private static final Pattern ADDRESS = Pattern.compile("([\\w.-]+|\\[[\\w:.%]+]):(\\d{1,5})");
     private static final Pattern SIZE = Pattern.compile("(\\d+)([kmgt])(?:i?b)?", Pattern.CASE_INSENSITIVE);
 
     private SettingText() {}
@@ -35,11 +35,8 @@ public final class SettingText {
 
     /** {@code host:port}, unresolved. */
     public static InetSocketAddress address(String text) {
-        URI uri = URI.create("//" + text);
-        if (uri.getHost() == null || uri.getPort() < 0 || !uri.getPath().isEmpty()) {
-            throw new IllegalArgumentException("'" + text + "' is not host:port");
-        }
-        return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+        Matcher parts = matched(ADDRESS, text);
+        return InetSocketAddress.createUnresolved(parts.group(1), Integer.parseInt(parts.group(2)));
     }
 
     /** A day's border must not fall inside a window. No named zone has had such an offset since 1972. */

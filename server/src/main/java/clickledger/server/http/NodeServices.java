@@ -15,11 +15,13 @@ import java.util.function.Supplier;
 /**
  * What routes may use of their node.
  *
+ * @param forTests whether generated traffic may be sent to the cluster
  * @param nodes every node as this one last heard it, which needs no quorum
  * @param metrics what {@code /metrics} shows
  */
 public record NodeServices(
         ClusterSpec spec,
+        boolean forTests,
         Shards shards,
         Transport transport,
         Supplier<List<NodeView>> nodes,

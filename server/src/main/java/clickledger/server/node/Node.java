@@ -19,6 +19,7 @@ import clickledger.cluster.node.Replication;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.server.admin.auth.TokenCache;
+import clickledger.server.admin.health.SideDisks;
 import clickledger.server.admin.retention.Retention;
 import clickledger.server.console.ConsoleRoutes;
 import clickledger.server.http.NodeServices;
@@ -105,10 +106,11 @@ public final class Node implements AutoCloseable {
         Router router = replication.router();
         RaftHost host = replication.host();
         own(Retention.start(config, router, host));
+        own(SideDisks.start(config, transport));
         own(RecountService.start(config, transport, new HostedArchives(host)));
 
         NodeServices services =
-                new NodeServices(config.spec(), router, transport, peers::nodes, new PrometheusRegistry());
+                new NodeServices(config.spec(), config.definition().forTests(), router, transport, peers::nodes, new PrometheusRegistry());
         HttpApi api = own(HttpApi.start(
                 config.listenAddress(Setting.HTTP_LISTEN),
                 Certificates.forClients(config),

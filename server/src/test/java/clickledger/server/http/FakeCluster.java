@@ -87,7 +87,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     null,
                     limits,
-                    new NodeServices(SPEC, this, this, () -> nodes, new PrometheusRegistry()),
+                    new NodeServices(SPEC, true, this, this, () -> nodes, new PrometheusRegistry()),
                     new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),
                     moreRoutes);
         } catch (IOException e) {

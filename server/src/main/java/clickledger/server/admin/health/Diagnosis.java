@@ -114,6 +114,16 @@ final class Diagnosis {
             problems.add(node + " has " + (host.diskFreeBytes() >> 20) + " MiB of disk left, and disk.reserve is "
                     + (host.diskReserveBytes() >> 20) + " MiB");
         }
+        for (SideDisks.Space disk : details.sideDisksOf(view.member().id())) {
+            if (disk.low()) {
+                problems.add(node + " has " + (disk.freeBytes() >> 10) + " KiB left on "
+                        + switch (disk.use()) {
+                            case CONFIG -> "its configuration disk, ";
+                            case COLD -> "its cold disk, ";
+                        }
+                        + disk.path());
+            }
+        }
         if (!host.clockAgrees() && !progress.spec().manualClock()) {
             problems.add(node + " can't lead, because its clock is more than 2 s from the others'");
         }

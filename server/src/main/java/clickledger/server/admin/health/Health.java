@@ -43,9 +43,12 @@ public record Health(
             @Nullable Long diskFreeBytes,
             @Nullable Boolean diskLow,
             @Nullable Boolean clockAgrees,
-            @Nullable Long refusedRequests) {
+            @Nullable Long refusedRequests,
+            List<SideDisks.Space> sideDisks) {
 
-        static NodeHealth of(Peers.NodeView view, @Nullable HostReport host, @Nullable GatewayReport gateway) {
+        static NodeHealth of(Peers.NodeView view, Survey.Details details) {
+            HostReport host = details.hosts().get(view.member().id());
+            GatewayReport gateway = details.gateways().get(view.member().id());
             return new NodeHealth(
                     view.member().id(),
                     view.state(),
@@ -54,7 +57,8 @@ public record Health(
                     host == null ? null : host.diskFreeBytes(),
                     host == null ? null : host.diskLow(),
                     host == null ? null : host.clockAgrees(),
-                    gateway == null ? null : gateway.refusedRequests());
+                    gateway == null ? null : gateway.refusedRequests(),
+                    details.sideDisksOf(view.member().id()));
         }
     }
 
@@ -133,10 +137,7 @@ public record Health(
                 Instant.ofEpochMilli(System.currentTimeMillis()),
                 checks,
                 survey.progress().nodes().stream()
-                        .map(view -> NodeHealth.of(
-                                view,
-                                survey.details().hosts().get(view.member().id()),
-                                survey.details().gateways().get(view.member().id())))
+                        .map(view -> NodeHealth.of(view, survey.details()))
                         .toList(),
                 survey.progress().spec().shards(ShardId.Kind.CLICK).stream()
                         .map(shard -> clickShard(shard, survey))

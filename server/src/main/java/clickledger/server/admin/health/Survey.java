@@ -54,7 +54,14 @@ public record Survey(Progress progress, Details details) {
             @Nullable Integer replicas,
             Map<ShardId, ClickShardStatus> clicks,
             Map<Integer, HostReport> hosts,
-            Map<Integer, GatewayReport> gateways) {}
+            Map<Integer, GatewayReport> gateways,
+            Map<Integer, SideDisks.Report> sideDisks) {
+
+        List<SideDisks.Space> sideDisksOf(int node) {
+            SideDisks.Report report = sideDisks.get(node);
+            return report == null ? List.of() : report.disks();
+        }
+    }
 
     public static CompletableFuture<Survey> take(NodeServices node, SealCache seals) {
         return progress(node, seals).thenCombine(details(node), Survey::new);
@@ -86,9 +93,10 @@ public record Survey(Progress progress, Details details) {
         var clicks = fromEach(node.spec().shards(ShardId.Kind.CLICK), shard -> ask(node, shard, new ReadClickStatus()));
         var hosts = fromEach(ids, id -> node.shards().callNode(id, new HostReport.Read(), TIMEOUT_MS));
         var gateways = fromEach(ids, id -> node.shards().callNode(id, new GatewayReport.Read(), TIMEOUT_MS));
-        return CompletableFuture.allOf(replicas, clicks, hosts, gateways)
-                .thenApply(
-                        _ -> new Details(replicas.join().orElse(null), clicks.join(), hosts.join(), gateways.join()));
+        var sideDisks = fromEach(ids, id -> node.shards().callNode(id, new SideDisks.Read(), TIMEOUT_MS));
+        return CompletableFuture.allOf(replicas, clicks, hosts, gateways, sideDisks)
+                .thenApply(_ -> new Details(
+                        replicas.join().orElse(null), clicks.join(), hosts.join(), gateways.join(), sideDisks.join()));
     }
 
     private static <R> CompletableFuture<R> ask(NodeServices node, ShardId shard, Request<R> request) {

@@ -11,8 +11,10 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.GetClusterTime;
 import clickledger.server.admin.health.ShardView;
+import clickledger.server.admin.health.SideDisks;
 import clickledger.server.billing.SealCache;
 import clickledger.server.http.NodeServices;
+import clickledger.server.http.Values;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +54,9 @@ final class ClusterMetrics {
                     .callNode(node.self(), new ClockStatus.Read(), TIMEOUT_MS)
                     .thenAccept(metrics::clock));
         }
+        asked.add(node.shards()
+                .callNode(node.self(), new SideDisks.Read(), TIMEOUT_MS)
+                .thenAccept(report -> report.disks().forEach(metrics::sideDisk)));
         node.spec().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> metrics.samples);
@@ -86,6 +91,13 @@ final class ClusterMetrics {
                 "How far the cluster time is behind most machines' clocks; negative if it is ahead.",
                 Labels.EMPTY,
                 seconds(clock.lagMs()));
+    }
+
+    private void sideDisk(SideDisks.Space space) {
+        Labels disk = Labels.of("disk", Values.nameOf(space.use()));
+        samples.gauge(
+                "side_disk_free_bytes", "Free space on the cold or the configuration disk.", disk, space.freeBytes());
+        samples.gauge("side_disk_low", "Whether that disk is nearly full.", disk, flag(space.low()));
     }
 
     private void group(ShardId id, ShardView view) {

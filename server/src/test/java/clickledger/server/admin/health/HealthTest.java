@@ -34,6 +34,7 @@ class HealthTest {
     private final Map<ShardId, CountReads.Status> ledgers = new HashMap<>();
     private final Map<Integer, HostReport> hosts = new HashMap<>();
     private final Map<Integer, GatewayReport> gateways = new HashMap<>();
+    private final Map<Integer, SideDisks.Report> sideDisks = new HashMap<>();
     private PeriodStatus nextSeal =
             new PeriodStatus(SPEC.firstPeriod(), PeriodStatus.State.OPEN, List.of("its cut"), null);
     private Integer replicas = 3;
@@ -62,7 +63,7 @@ class HealthTest {
 
     private Health health() {
         Survey.Progress progress = new Survey.Progress(SPEC, nodes, NOW_MS, null, nextSeal, ledgers);
-        return Health.of(new Survey(progress, new Survey.Details(replicas, clicks, hosts, gateways)), 1);
+        return Health.of(new Survey(progress, new Survey.Details(replicas, clicks, hosts, gateways, sideDisks)), 1);
     }
 
     private List<String> problems() {
@@ -130,6 +131,18 @@ class HealthTest {
                         "replicated: node 2 has 900 MiB of disk left, and disk.reserve is 1024 MiB",
                         "replicated: node 2 can't lead, because its clock is more than 2 s from the others'",
                         "replicated: node 2 has damaged files that no replica in reach can repair: click-0/a.parquet");
+    }
+
+    @Test
+    void aFullColdOrConfigurationDiskIsNamed() {
+        SideDisks.Space roomy = new SideDisks.Space(SideDisks.Use.COLD, "/cold", 1L << 40, false);
+        sideDisks.put(
+                1, new SideDisks.Report(List.of(new SideDisks.Space(SideDisks.Use.CONFIG, "/etc/c", 0, true), roomy)));
+        sideDisks.put(3, new SideDisks.Report(List.of(new SideDisks.Space(SideDisks.Use.COLD, "/cold", 8192, true))));
+        assertThat(problems())
+                .containsExactly(
+                        "replicated: node 1 has 0 KiB left on its configuration disk, /etc/c",
+                        "replicated: node 3 has 8 KiB left on its cold disk, /cold");
     }
 
     @Test
