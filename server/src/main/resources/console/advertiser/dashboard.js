@@ -52,7 +52,7 @@ export function dashboardPage(visit) {
       actions: [
         showsInvoices && h("a", { class: "button", href: href(path`/advertisers/${advertiser}/invoices`) }, "Invoices"),
         !ad && action("Ads as CSV", () => downloadCsv(visit, "ads", path`/v1/advertisers/${advertiser}/ads`)),
-        action("Counts as CSV", () => downloadCsv(visit, `counts-by-${step}`, countsPath(visit))),
+        action("Counts as CSV", () => downloadCsv(visit, `counts-by-${step}`, countsPath(visit), { step })),
       ],
     }),
     controls(visit),
@@ -105,15 +105,16 @@ async function loadFigures(visit) {
  * @param {Visit} visit
  * @param {string} what begins the file's name
  * @param {string} jsonPath
+ * @param {Query} [more] what only this list takes
  */
-async function downloadCsv(visit, what, jsonPath) {
+async function downloadCsv(visit, what, jsonPath, more) {
   const {
     values: [advertiser],
     query,
   } = visit;
-  const { fromMs, toMs, step } = rangeOf(query, await presentMs(visit));
+  const { fromMs, toMs } = rangeOf(query, await presentMs(visit));
   const name = [what, advertiser, query.ad, formatDay(fromMs)].filter(Boolean).join("-");
-  await download(`${jsonPath}.csv`, { from: iso(fromMs), to: iso(toMs), step, as_of: query.as_of }, `${name}.csv`);
+  await download(`${jsonPath}.csv`, { from: iso(fromMs), to: iso(toMs), as_of: query.as_of, ...more }, `${name}.csv`);
 }
 
 /**

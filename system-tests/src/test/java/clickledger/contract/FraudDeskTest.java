@@ -42,7 +42,7 @@ class FraudDeskTest {
         Path file = Files.writeString(
                 folder.resolve("clicks.csv"),
                 "click_id;advertiser_id;ad_id;event_time;cost_micros;source\n" + rows
-                        + "\nold;1;7;2026-01-01T00:00Z;1");
+                        + "\nold;1;7;2026-01-01T00:00Z;1;");
         Command imported = run("import", file.toString());
         // A slow node makes the client send rows again, and those that were stored the first time are duplicates.
         Matcher summary = Pattern.compile("100 rows: (\\d+) accepted, (\\d+) duplicate, 1 bad, 0 unconfirmed")
@@ -119,6 +119,25 @@ class FraudDeskTest {
         assertThat(clicksOf(3)).isEqualTo(30);
         assertThat(run("void", "--retract", file).out()).startsWith("3 rows: 3 accepted");
         assertThat(clicksOf(3)).isEqualTo(33);
+    }
+
+    @Test
+    void anyStoredIdComesBackFromAListing() throws IOException {
+        List<String> ids = List.of("a", " a", "a ", " ", "=b", "'=b", "''=b", "NULL", "1E+5", "click_id", "\"c\",d");
+        String source = "x,,,,,,,\r\nNULL ";
+        cluster.store(
+                "/v1/clicks", ids.stream().map(id -> fromSource(source, id, 4)).toList());
+
+        for (String form : List.of("--source=" + source, "--json")) {
+            String listing = run("clicks", "4", "7", form, FROM, TO).out();
+            String file = Files.writeString(folder.resolve("listing"), listing).toString();
+            String verdictId = "--verdict-id=" + form.length();
+            run("import", file).succeeded();
+            assertThat(clicksOf(4)).isEqualTo(ids.size());
+            run("void", verdictId, file).succeeded();
+            assertThat(clicksOf(4)).isZero();
+            run("void", verdictId, "--retract", file).succeeded();
+        }
     }
 
     @Test

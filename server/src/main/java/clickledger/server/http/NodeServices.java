@@ -35,7 +35,7 @@ public record NodeServices(
 
     /** The same for one client's read, which then takes turns with its token's others, and stops when the client has gone. */
     public NodeServices forCall(Call call) {
-        return new NodeServices(spec, new CallersShards(shards, call), transport, nodes, metrics);
+        return new NodeServices(spec, forTests, new CallersShards(shards, call), transport, nodes, metrics);
     }
 
     /** Fails with {@code NOT_FOUND} unless the name is that of one of the shards. */

@@ -109,8 +109,13 @@ public final class Node implements AutoCloseable {
         own(SideDisks.start(config, transport));
         own(RecountService.start(config, transport, new HostedArchives(host)));
 
-        NodeServices services =
-                new NodeServices(config.spec(), config.definition().forTests(), router, transport, peers::nodes, new PrometheusRegistry());
+        NodeServices services = new NodeServices(
+                config.spec(),
+                config.definition().forTests(),
+                router,
+                transport,
+                peers::nodes,
+                new PrometheusRegistry());
         HttpApi api = own(HttpApi.start(
                 config.listenAddress(Setting.HTTP_LISTEN),
                 Certificates.forClients(config),
