@@ -31,7 +31,16 @@ public record Change(
         ON_TIME,
         LATE,
         VOID,
-        REINSTATE
+        REINSTATE;
+
+        Amounts deltaOf(long costMicros) {
+            BigInteger cost = BigInteger.valueOf(costMicros);
+            return switch (this) {
+                case ON_TIME, LATE -> new Amounts(1, 0, cost);
+                case VOID -> new Amounts(-1, 1, cost.negate());
+                case REINSTATE -> new Amounts(1, -1, cost);
+            };
+        }
     }
 
     /** The kinds of change that an entry holds, given all that its publish gave its window. */
@@ -60,11 +69,6 @@ public record Change(
     }
 
     public Amounts delta() {
-        BigInteger cost = BigInteger.valueOf(click.costMicros());
-        return switch (kind) {
-            case ON_TIME, LATE -> new Amounts(1, 0, cost);
-            case VOID -> new Amounts(-1, 1, cost.negate());
-            case REINSTATE -> new Amounts(1, -1, cost);
-        };
+        return kind.deltaOf(click.costMicros());
     }
 }

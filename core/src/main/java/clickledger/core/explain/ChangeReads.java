@@ -3,28 +3,36 @@ package clickledger.core.explain;
 import clickledger.core.io.Format;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.Publish;
 import clickledger.core.replica.Request;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What explaining a figure asks of a click shard's leader. It reaches as far back as the shard's locators. */
+/** What explaining a figure asks of a click shard's leader. */
 public final class ChangeReads {
     private ChangeReads() {}
 
     /**
-     * This shard's changes that were summed into a ledger entry.
+     * One bounded step through this shard's changes that were summed into a ledger entry.
      *
-     * @param fromPosition with {@code endPosition}, the range that the entry's publish took from this shard
-     * @param listFrom the position from which to list changes; the total is of them all
+     * @param range what the entry's publish took from this shard
+     * @param fromPosition where in that range the step starts
+     * @param limit the step ends once it has listed so many changes; with 0 it only sums
      */
     @Format("explain.read-causes")
     public record ReadCauses(
-            LedgerEntry entry, Set<Change.Kind> kinds, long fromPosition, long endPosition, long listFrom, int limit)
-            implements Request<Causes> {}
+            LedgerEntry entry, Set<Change.Kind> kinds, Publish.SourceRange range, long fromPosition, int limit)
+            implements Request<Causes> {
+        @Override
+        public Lane lane() {
+            return limit == 0 ? Lane.DATA : Lane.BULK;
+        }
+    }
 
+    /** The changes before {@code nextPosition}, from which the next step starts unless that is the range's end. */
     @Format("explain.causes")
-    public record Causes(long count, Amounts total, List<Change> listed) {}
+    public record Causes(long count, Amounts total, List<Change> listed, long nextPosition) {}
 
     /** The changes of one click, in order. It is found like {@link ReadStory}'s, or is {@code NOT_FOUND}. */
     @Format("explain.read-changes")

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Goes from a ledger entry, through its publish, to the clicks and verdicts that each click shard summed into it. */
 record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Change.Kind> kinds, Publish publish) {
-    /** Old clicks are read from Parquet files, a whole segment at a time. */
+    /** A click that has left the index is searched for in up to a day's Parquet files. */
     private static final long SCAN_TIMEOUT_MS = 25_000;
 
     private static final Pattern ENTRY_ID = Pattern.compile("(\\d+)-(\\d+)-(\\d{1,9})-(\\d{1,9})");
@@ -78,57 +79,81 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
                                 publish)));
     }
 
+    /** Some causes, and where the next start. */
+    record Listing(List<Cause> causes, @Nullable String nextCursor) {}
+
     CompletableFuture<ExplainedEntry> page(CauseCursor from, int limit) {
         List<Integer> shards =
                 IntStream.range(0, publish.sources().size()).boxed().toList();
-        return Futures.each(shards, shard -> read(shard, from, limit + 1))
-                .thenApplyAsync(causes -> join(causes, limit), RenderPool.EXECUTOR);
+        return Futures.each(
+                        shards, shard -> sum(shard, publish.sources().get(shard).fromPosition(), 0, Amounts.ZERO))
+                .thenCompose(salts -> list(
+                                from, limit, shard -> salts.get(shard).changes() > 0, new ArrayList<>())
+                        .thenApply(listing -> explained(salts, listing)));
     }
 
-    private CompletableFuture<Causes> read(int shard, CauseCursor from, int limit) {
-        Publish.SourceRange range = publish.sources().get(shard);
-        if (range.fromPosition() == range.endPosition()) {
-            return CompletableFuture.completedFuture(new Causes(0, Amounts.ZERO, List.of()));
-        }
-        ChangeReads.ReadCauses request = new ChangeReads.ReadCauses(
-                entry,
-                kinds,
-                range.fromPosition(),
-                range.endPosition(),
-                shard == from.shard() ? from.position() : 0,
-                shard < from.shard() ? 0 : limit);
-        return node.shards().callLeader(ShardId.click(shard), request, SCAN_TIMEOUT_MS);
+    /** Without the sums, which take a pass over all causes. */
+    CompletableFuture<Listing> list(CauseCursor from, int limit) {
+        return list(from, limit, _ -> true, new ArrayList<>());
     }
 
-    private ExplainedEntry join(List<Causes> byShard, int limit) {
-        List<Salt> salts = new ArrayList<>();
-        List<Cause> causes = new ArrayList<>();
-        CauseCursor next = null;
-        Amounts total = Amounts.ZERO;
-        for (int index = 0; index < byShard.size(); index++) {
-            ShardId shard = ShardId.click(index);
-            Causes found = byShard.get(index);
-            Amounts sum = found.total();
-            total = total.plus(sum);
-            if (found.count() > 0) {
-                salts.add(new Salt(shard.toString(), found.count(), sum.clicks(), sum.voided(), sum.costMicros()));
-            }
-            for (Change change : found.listed()) {
-                if (causes.size() < limit) {
-                    causes.add(Cause.of(change, shard, caller));
-                } else if (next == null) {
-                    next = new CauseCursor(index, change.position());
-                }
-            }
+    private CompletableFuture<Salt> sum(int shard, long position, long count, Amounts total) {
+        if (position >= publish.sources().get(shard).endPosition()) {
+            return CompletableFuture.completedFuture(new Salt(
+                    ShardId.click(shard).toString(), count, total.clicks(), total.voided(), total.costMicros()));
         }
+        return step(shard, position, 0)
+                .thenComposeAsync(
+                        step -> sum(shard, step.nextPosition(), count + step.count(), total.plus(step.total())),
+                        RenderPool.EXECUTOR);
+    }
+
+    /** It looks for one cause more than the page takes, so that the last page has no cursor. */
+    private CompletableFuture<Listing> list(CauseCursor at, int limit, IntPredicate hasCauses, List<Cause> page) {
+        if (at.shard() < 0 || at.shard() >= publish.sources().size()) {
+            return CompletableFuture.completedFuture(new Listing(page, null));
+        }
+        Publish.SourceRange range = publish.sources().get(at.shard());
+        long position = Math.max(at.position(), range.fromPosition());
+        if (position >= range.endPosition() || !hasCauses.test(at.shard())) {
+            return list(new CauseCursor(at.shard() + 1, 0), limit, hasCauses, page);
+        }
+        return step(at.shard(), position, limit + 1 - page.size())
+                .thenComposeAsync(
+                        step -> {
+                            for (Change change : step.listed()) {
+                                if (page.size() == limit) {
+                                    return CompletableFuture.completedFuture(new Listing(
+                                            page, Cursors.encode(new CauseCursor(at.shard(), change.position()))));
+                                }
+                                page.add(Cause.of(change, ShardId.click(at.shard()), caller));
+                            }
+                            return list(new CauseCursor(at.shard(), step.nextPosition()), limit, hasCauses, page);
+                        },
+                        RenderPool.EXECUTOR);
+    }
+
+    private CompletableFuture<Causes> step(int shard, long position, int limit) {
+        return node.shards()
+                .callLeader(
+                        ShardId.click(shard),
+                        new ChangeReads.ReadCauses(
+                                entry, kinds, publish.sources().get(shard), position, limit),
+                        SCAN_TIMEOUT_MS);
+    }
+
+    private ExplainedEntry explained(List<Salt> salts, Listing listing) {
+        Amounts total = salts.stream()
+                .map(salt -> new Amounts(salt.clicks(), salt.voided(), salt.costMicros()))
+                .reduce(Amounts.ZERO, Amounts::plus);
         String evidence = evidence();
         return new ExplainedEntry(
                 Entry.of(entry),
                 evidence != null || total.equals(entry.delta()),
                 evidence,
-                salts,
-                causes,
-                Cursors.encode(next));
+                salts.stream().filter(salt -> salt.changes() > 0).toList(),
+                listing.causes(),
+                listing.nextCursor());
     }
 
     private @Nullable String evidence() {

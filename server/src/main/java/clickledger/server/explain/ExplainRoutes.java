@@ -111,10 +111,10 @@ public final class ExplainRoutes {
                 .thenCompose(entry -> new Download()
                         .add(() -> Csv.rows(List.of(Cause.COLUMNS)))
                         .add(
-                                cursor -> entry.page(
+                                cursor -> entry.list(
                                         cursor == null ? CauseCursor.START : Cursors.decode(cursor, CauseCursor.class),
                                         CSV_PAGE_ROWS),
-                                ExplainedEntry::nextCursor,
+                                EntryCauses.Listing::nextCursor,
                                 page -> Csv.rows(
                                         page.causes().stream().map(Cause::row).toList()))
                         .attachment(Csv.CONTENT_TYPE, "causes-" + entry.entry().entryId() + ".csv"));

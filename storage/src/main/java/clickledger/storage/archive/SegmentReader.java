@@ -23,7 +23,7 @@ final class SegmentReader implements ArchivedRows.Reader {
     /** The first column of both tables. */
     private static final int POSITION = AttemptTable.POSITION;
 
-    private record Span(long fromPosition, long endPosition, int limit) {}
+    private record Stretch(long fromPosition, long endPosition, int limit) {}
 
     private final FileStore store;
     private final ArchivedSegment segment;
@@ -36,6 +36,11 @@ final class SegmentReader implements ArchivedRows.Reader {
         this.store = store;
         this.segment = segment;
         this.cache = cache;
+    }
+
+    @Override
+    public ArchivedRows.Span span() {
+        return new ArchivedRows.Span(segment.endPosition(), segment.firstStampMs(), segment.lastStampMs());
     }
 
     @Override
@@ -93,7 +98,7 @@ final class SegmentReader implements ArchivedRows.Reader {
         return search(
                 reader,
                 this::attemptsBefore,
-                new Span(fromPosition, endPosition, limit),
+                new Stretch(fromPosition, endPosition, limit),
                 row -> AttemptTable.matches(reader, row, filter) ? AttemptTable.read(reader, row) : null);
     }
 
@@ -106,22 +111,22 @@ final class SegmentReader implements ArchivedRows.Reader {
         return search(
                 reader,
                 this::verdictsBefore,
-                new Span(fromPosition, endPosition, limit),
+                new Stretch(fromPosition, endPosition, limit),
                 row -> VerdictTable.read(reader, row));
     }
 
     private static <T> Found<T> search(
-            ParquetReader reader, LongToIntFunction rowsBefore, Span span, IntFunction<@Nullable T> pick) {
+            ParquetReader reader, LongToIntFunction rowsBefore, Stretch stretch, IntFunction<@Nullable T> pick) {
         List<T> picked = new ArrayList<>();
-        int end = rowsBefore.applyAsInt(span.endPosition());
-        int row = rowsBefore.applyAsInt(span.fromPosition());
-        for (; row < end && picked.size() < span.limit(); row++) {
+        int end = rowsBefore.applyAsInt(stretch.endPosition());
+        int row = rowsBefore.applyAsInt(stretch.fromPosition());
+        for (; row < end && picked.size() < stretch.limit(); row++) {
             T result = pick.apply(row);
             if (result != null) {
                 picked.add(result);
             }
         }
-        return new Found<>(picked, row < end ? reader.integer(POSITION, row) : span.endPosition());
+        return new Found<>(picked, row < end ? reader.integer(POSITION, row) : stretch.endPosition());
     }
 
     private int attemptsBefore(long position) {

@@ -65,7 +65,7 @@ record BufferedRows(
                                         attempt.end())));
     }
 
-    private Decision decisionAt(int row) {
+    Decision decisionAt(int row) {
         return RowMarks.decisionOf(marks.marks()[row]);
     }
 

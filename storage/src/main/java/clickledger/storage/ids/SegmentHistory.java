@@ -3,6 +3,7 @@ package clickledger.storage.ids;
 import static java.util.stream.Collectors.groupingBy;
 
 import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.ExpiredRows;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.SegmentInfo;
@@ -213,6 +214,11 @@ final class SegmentHistory implements IdHistory {
             }
         }
         return found;
+    }
+
+    @Override
+    public ExpiredRows expired() {
+        return new ExpiredRows(archive, info(0).number());
     }
 
     @Override

@@ -60,6 +60,11 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
         return search(fromPosition, endPosition, limit, info -> info.verdicts() > 0, this::verdicts);
     }
 
+    @Override
+    public Found<String> duplicateIds(long fromPosition, long endPosition, int limit) {
+        return search(fromPosition, endPosition, limit, info -> info.attempts() > 0, this::duplicateIds);
+    }
+
     private <T> Found<T> search(
             long fromPosition,
             long endPosition,
@@ -140,6 +145,25 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
                 ? archive.open(stretch.info().number())
                         .verdicts(stretch.fromPosition(), stretch.endPosition(), stretch.limit())
                 : scan(stretch, (position, row) -> rows.isVerdict(row) ? rows.verdictRowAt(position) : null);
+    }
+
+    private Found<String> duplicateIds(Stretch stretch) {
+        BufferedRows rows = history.rows(stretch.index());
+        if (rows != null) {
+            return scan(
+                    stretch,
+                    (_, row) -> !rows.isVerdict(row) && rows.decisionAt(row) == Decision.DUPLICATE
+                            ? rows.storedAt(row).attempt().clickId()
+                            : null);
+        }
+        int first = (int) (stretch.fromPosition() - stretch.info().firstPosition());
+        @Nullable
+        Decision[] decisions = history.locatorFile(stretch.index())
+                .decisions(first, (int) (stretch.endPosition() - stretch.info().firstPosition()));
+        ArchivedRows.Reader reader = archive.open(stretch.info().number());
+        return scan(
+                stretch,
+                (position, row) -> decisions[row - first] == Decision.DUPLICATE ? reader.idAt(position) : null);
     }
 
     private static <T> Found<T> scan(Stretch stretch, Picker<T> picker) {

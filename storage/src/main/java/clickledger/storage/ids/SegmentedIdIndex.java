@@ -33,6 +33,11 @@ public final class SegmentedIdIndex implements IdIndex {
 
     private static final int MAX_SEGMENT_BYTES = 64 << 20;
 
+    private static final int MIN_SEGMENT_MEMORY_BYTES = 4 << 20;
+
+    /** A row's offset, its mark and its place in the table of ids. */
+    private static final int ROW_OVERHEAD_BYTES = 20;
+
     /** Each rolled segment that the table hasn't taken in costs every lookup a probe. */
     private static final int MAX_UNTABLED = 4;
 
@@ -46,6 +51,7 @@ public final class SegmentedIdIndex implements IdIndex {
             int maxPartLines) {}
 
     private final int segmentRows;
+    private final long segmentMemoryBytes;
     private final IdHash hash;
     private final ArchivedRows archive;
     private final Segments segments;
@@ -61,6 +67,8 @@ public final class SegmentedIdIndex implements IdIndex {
     SegmentedIdIndex(Settings settings, FileStore files, ArchivedRows archive, IndexState state) {
         this.archive = archive;
         segmentRows = Math.min(settings.segmentRows(), MAX_SEGMENT_ROWS);
+        segmentMemoryBytes =
+                Math.max(MIN_SEGMENT_MEMORY_BYTES, settings.bufferBudgetBytes() / (Segments.MAX_UNWRITTEN + 1));
         hash = settings.hash();
         segments = new Segments(files, archive, state, settings.bufferBudgetBytes());
         table = new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.maxPartLines());
@@ -73,7 +81,7 @@ public final class SegmentedIdIndex implements IdIndex {
      *
      * @param tableBudgetBytes for each index's table, off the heap; at 4.5 bytes an id in the horizon it runs at full
      *     speed. Half a byte an id is needed whatever the budget
-     * @param bufferBudgetBytes for its rolled segments, on the heap. Three that are unwritten may exceed it
+     * @param bufferBudgetBytes for its segments, on the heap. One is full at a quarter of it, since three more may be unwritten
      * @param readers read files side by side while the loop waits, when a lookup needs many
      */
     public static Factory factory(long tableBudgetBytes, long bufferBudgetBytes, Executor readers) {
@@ -156,7 +164,11 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public boolean openIsFullWith(int moreRows, int moreBytes) {
-        return openRows() + moreRows >= segmentRows || segments.open().sizeBytes() + moreBytes >= MAX_SEGMENT_BYTES;
+        long rows = (long) openRows() + moreRows;
+        long bytes = (long) segments.open().sizeBytes() + moreBytes;
+        return rows >= segmentRows
+                || bytes >= MAX_SEGMENT_BYTES
+                || bytes + rows * ROW_OVERHEAD_BYTES >= segmentMemoryBytes;
     }
 
     @Override

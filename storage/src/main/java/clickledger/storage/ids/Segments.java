@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A shard's open segment and its rolled ones, and how long each keeps its memory and its files. On the loop only. */
 final class Segments {
     /** This many rolled segments may wait in memory for their files, whatever the budget. */
-    private static final int MAX_UNWRITTEN = 3;
+    static final int MAX_UNWRITTEN = 3;
 
     private static final int MAX_BUFFERED = 8;
 

@@ -2,16 +2,19 @@ package clickledger.storage.clicks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Reason;
 import clickledger.core.model.Attempt;
 import clickledger.testkit.CountingModel;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,25 +41,40 @@ record ExplanationChecks(LoneShard shard, CountingModel model, long nowMs) {
 
     void eachBatchIsTheSumOfItsCauses(List<DeltaBatch> batches) {
         long fromPosition = 0;
+        long fromMs = LoneShard.START_MS;
         for (DeltaBatch batch : batches) {
+            Publish.SourceRange range =
+                    new Publish.SourceRange(fromPosition, batch.endPosition(), fromMs, batch.throughMs());
             for (Map.Entry<LedgerEntry, Amounts> sum : entriesOf(batch).entrySet()) {
-                if (isInReach(sum.getKey().windowStartMs())) {
-                    ChangeReads.Causes causes = shard.call(new ChangeReads.ReadCauses(
-                            sum.getKey(),
-                            Change.kindsIn(sum.getKey(), List.of(sum.getKey())),
-                            fromPosition,
-                            batch.endPosition(),
-                            0,
-                            100));
-                    assertThat(causes.total()).as("%s", sum.getKey()).isEqualTo(sum.getValue());
-                    assertThat(causes.listed())
-                            .hasSize((int) causes.count())
-                            .extracting(Change::position)
-                            .isSorted();
+                if (fromMs >= nowMs - IdIndex.HISTORY_MS) {
+                    List<Change> causes = causes(shard, sum.getKey(), range, 2);
+                    assertThat(causes.stream().map(Change::delta).reduce(Amounts.ZERO, Amounts::plus))
+                            .as("%s", sum.getKey())
+                            .isEqualTo(sum.getValue());
+                    assertThat(causes).extracting(Change::position).isSorted();
+                    assertThat(causes)
+                            .allMatch(change ->
+                                    (change.verdict() != null) == (sum.getKey().reason() == Reason.FRAUD));
                 }
             }
             fromPosition = batch.endPosition();
+            fromMs = batch.throughMs();
         }
+    }
+
+    /** All causes of an entry that was published alone, so many at a step. */
+    static List<Change> causes(LoneShard shard, LedgerEntry entry, Publish.SourceRange range, int limit) {
+        List<Change> causes = new ArrayList<>();
+        for (long position = range.fromPosition(); position < range.endPosition(); ) {
+            ChangeReads.Causes step = shard.call(
+                    new ChangeReads.ReadCauses(entry, Change.kindsIn(entry, List.of(entry)), range, position, limit));
+            assertThat(step.listed()).hasSize((int) step.count());
+            assertThat(step.listed().stream().map(Change::delta).reduce(Amounts.ZERO, Amounts::plus))
+                    .isEqualTo(step.total());
+            causes.addAll(step.listed());
+            position = step.nextPosition();
+        }
+        return causes;
     }
 
     private boolean isInReach(long eventTimeMs) {

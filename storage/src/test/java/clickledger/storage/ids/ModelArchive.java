@@ -7,6 +7,7 @@ import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.RowSearch.Found;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.ledger.store.Row;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
@@ -26,7 +27,13 @@ final class ModelArchive implements ArchivedRows {
 
     /** Archives the segment, and returns its rows in order. */
     List<Object> add(RawSegment segment) {
-        Content content = new Content(new LinkedHashMap<>(), new ArrayList<>());
+        Content content = new Content(
+                new Span(
+                        segment.info().endPosition(),
+                        segment.info().firstStampMs(),
+                        segment.info().lastStampMs()),
+                new LinkedHashMap<>(),
+                new ArrayList<>());
         List<Object> rows = new ArrayList<>();
         segment.scan(new RawSegment.Visitor() {
             @Override
@@ -70,7 +77,7 @@ final class ModelArchive implements ArchivedRows {
         segments.remove(segment);
     }
 
-    private record Content(Map<Long, Row> attempts, List<VerdictRow> verdicts) implements Reader {
+    private record Content(Span span, Map<Long, Row> attempts, List<VerdictRow> verdicts) implements Reader {
         @Override
         public VerdictRow verdictAt(long position) {
             return verdicts.stream()

@@ -7,6 +7,9 @@ public interface ArchivedRows {
     /** An attempt read from the archive. */
     record Row(long position, long stampMs, Attempt attempt) {}
 
+    /** Where a segment lies in the log. */
+    record Span(long endPosition, long firstStampMs, long lastStampMs) {}
+
     /** Whether {@link #open} can read the segment from this replica's disk. It reads nothing. For any thread. */
     boolean holds(long segment);
 
@@ -23,6 +26,9 @@ public interface ArchivedRows {
 
     /** Reads one segment, on one thread. It reads only the pages that it needs, and rising positions share them. */
     interface Reader {
+        /** It reads nothing. */
+        Span span();
+
         Row attemptAt(long position);
 
         VerdictRow verdictAt(long position);

@@ -47,6 +47,9 @@ public interface IdHistory {
      */
     List<StoredAttempt> attempts(String clickId, long fromMs, long toMs, int limit);
 
+    /** What was stored before all that the other methods find. */
+    ExpiredRows expired();
+
     /** Finds rows by their content rather than their id. */
     RowSearch search();
 }

@@ -13,5 +13,8 @@ public interface RowSearch {
     /** Finds clicks and duplicates, never invalid attempts. */
     Found<StoredAttempt> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit);
 
+    /** The id of each duplicate. */
+    Found<String> duplicateIds(long fromPosition, long endPosition, int limit);
+
     Found<VerdictRow> verdicts(long fromPosition, long endPosition, int limit);
 }

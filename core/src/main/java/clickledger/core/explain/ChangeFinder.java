@@ -1,0 +1,247 @@
+package clickledger.core.explain;
+
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.Decision;
+import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.IdHistory.ClickKey;
+import clickledger.core.clicks.ids.RowSearch;
+import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.Moment;
+import clickledger.core.clicks.verdicts.ToldVerdict;
+import clickledger.core.clicks.verdicts.VerdictStory;
+import clickledger.core.explain.ChangeReads.Causes;
+import clickledger.core.explain.ChangeReads.ReadCauses;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.Reason;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
+import clickledger.core.replica.Refusal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds changes again, since none is stored. Clicks are read back with the decisions that they got, and voids and
+ * reinstatements follow from each id's verdicts. It reads files, so use it off the loop.
+ */
+record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String, VerdictStory> verdicts) {
+    private static final int ATTEMPTS_A_STEP = 20_000;
+
+    /** Fewer, since each may have kilobytes of reasons, and costs a read of its id's verdicts. */
+    private static final int VERDICTS_A_STEP = 5000;
+
+    /** A change, without the rows that are read only to list it. */
+    private record Found(
+            Change.Kind kind,
+            Moment at,
+            ClickKey key,
+            long costMicros,
+            @Nullable Long verdictPosition) {}
+
+    /** The changes of a stretch of the log that ends before {@code endPosition}, in order, and the clicks that were met. */
+    private record Stretch(List<Found> changes, List<StoredAttempt> clicks, long endPosition) {}
+
+    Causes step(ReadCauses request) {
+        LedgerEntry entry = request.entry();
+        ClickFilter window = new ClickFilter(
+                entry.advertiserId(),
+                entry.adId(),
+                null,
+                entry.windowStartMs(),
+                entry.windowStartMs() + ClickRules.WINDOW_MS);
+        Stretch stretch = entry.reason() == Reason.ON_TIME || entry.reason() == Reason.LATE
+                ? clicks(window, request.fromPosition(), request.range().endPosition())
+                : flips(window, request.fromPosition(), request.range().endPosition());
+        List<Found> changes = stretch.changes().stream()
+                .filter(change -> request.kinds().contains(change.kind()) && periodOf(change) == entry.billingPeriod())
+                .toList();
+        long nextPosition = stretch.endPosition();
+        if (request.limit() > 0 && changes.size() > request.limit()) {
+            nextPosition = changes.get(request.limit()).at().position();
+            changes = changes.subList(0, request.limit());
+        }
+        Amounts total = changes.stream()
+                .map(change -> change.kind().deltaOf(change.costMicros()))
+                .reduce(Amounts.ZERO, Amounts::plus);
+        return new Causes(
+                changes.size(),
+                total,
+                request.limit() == 0 ? List.of() : withRows(changes, stretch.clicks(), window),
+                nextPosition);
+    }
+
+    List<Change> ofClick(ClickKey key) {
+        StoredAttempt click = history.clicks(List.of(key)).get(key);
+        if (click == null) {
+            throw new Refusal(
+                    Refusal.Code.NOT_FOUND, "the changes of a click over 62 days old are in the export of its period");
+        }
+        List<Found> changes = Stream.concat(
+                        Stream.of(counted(click)),
+                        flipsOf(key, click.attempt().costMicros(), verdicts.apply(key.clickId()), click))
+                .toList();
+        return withRows(
+                changes, List.of(click), new ClickFilter(null, null, null, key.eventTimeMs(), key.eventTimeMs() + 1));
+    }
+
+    private Stretch clicks(ClickFilter window, long fromPosition, long endPosition) {
+        RowSearch.Found<StoredAttempt> found =
+                history.search().attempts(window, fromPosition, endPosition, ATTEMPTS_A_STEP);
+        List<StoredAttempt> clicks = found.rows().stream()
+                .filter(row -> row.decision() == Decision.CLICK)
+                .toList();
+        return new Stretch(clicks.stream().map(ChangeFinder::counted).toList(), clicks, found.nextPosition());
+    }
+
+    /** A click flips with a verdict on its id, or, if that waited, with the click itself or a duplicate. */
+    private Stretch flips(ClickFilter window, long fromPosition, long rangeEnd) {
+        RowSearch.Found<VerdictRow> judged = history.search().verdicts(fromPosition, rangeEnd, VERDICTS_A_STEP);
+        RowSearch.Found<String> repeated =
+                history.search().duplicateIds(fromPosition, judged.nextPosition(), ATTEMPTS_A_STEP);
+        Stretch counted = clicks(window, fromPosition, repeated.nextPosition());
+
+        Set<String> suspects = new HashSet<>(repeated.rows());
+        judged.rows().forEach(row -> suspects.add(row.verdict().clickId()));
+        counted.clicks().forEach(click -> suspects.add(click.attempt().clickId()));
+        List<Found> changes = new ArrayList<>();
+        Map<String, List<StoredAttempt>> clicksById = counted.clicks().stream()
+                .collect(Collectors.groupingBy(click -> click.attempt().clickId()));
+        Set<String> untold = new HashSet<>();
+        Predicate<Found> inStretch =
+                change -> change.at().position() >= fromPosition && change.at().position() < counted.endPosition();
+        for (String clickId : suspects) {
+            VerdictStory story = verdicts.apply(clickId);
+            if (!clicksById.containsKey(clickId) && story.verdicts().stream().anyMatch(ChangeFinder::lacksItsClick)) {
+                untold.add(clickId);
+            } else {
+                flipsIn(window, clickId, story, clicksById.getOrDefault(clickId, List.of()))
+                        .filter(inStretch)
+                        .forEach(changes::add);
+            }
+        }
+
+        Map<String, List<StoredAttempt>> earlier = Stream.concat(
+                        history.expired().firstAttempts(window, untold, Attempt::clickId).values().stream(),
+                        history.clicksBefore(fromPosition, window.fromEventMs(), window.toEventMs(), untold).stream())
+                .collect(Collectors.groupingBy(click -> click.attempt().clickId()));
+        untold.forEach(
+                clickId -> flipsIn(window, clickId, verdicts.apply(clickId), earlier.getOrDefault(clickId, List.of()))
+                        .filter(inStretch)
+                        .forEach(changes::add));
+        changes.sort(Comparator.comparingLong(change -> change.at().position()));
+        return new Stretch(changes, counted.clicks(), counted.endPosition());
+    }
+
+    /** {@code known} are those of the id's clicks whose rows are at hand. */
+    private static Stream<Found> flipsIn(
+            ClickFilter window, String clickId, VerdictStory story, List<StoredAttempt> known) {
+        return Stream.concat(story.clicks().stream(), known.stream().map(click -> Charge.of(click.attempt())))
+                .filter(click -> window.matchesAdvertiser(click.advertiserId())
+                        && window.matchesAd(click.adId())
+                        && window.matchesTime(click.eventTimeMs()))
+                .distinct()
+                .flatMap(click -> flipsOf(
+                        new ClickKey(clickId, click.eventTimeMs()),
+                        click.costMicros(),
+                        story,
+                        known.stream()
+                                .filter(row -> row.attempt().eventTimeMs() == click.eventTimeMs())
+                                .findAny()
+                                .orElse(null)));
+    }
+
+    private static Stream<Found> flipsOf(
+            ClickKey key, long costMicros, VerdictStory story, @Nullable StoredAttempt click) {
+        return story
+                .flips(key.eventTimeMs(), click == null ? null : new Moment(click.position(), click.stampMs()))
+                .stream()
+                .map(flip -> new Found(
+                        flip.voids() ? Change.Kind.VOID : Change.Kind.REINSTATE,
+                        flip.at(),
+                        key,
+                        costMicros,
+                        flip.verdictPosition()));
+    }
+
+    /** Release 0.2.0 kept nothing of the click that a waiting void met, and only the time of one that was reinstated. */
+    private static boolean lacksItsClick(ToldVerdict told) {
+        return told.waitedUntold() || (told.click() != null && told.click().advertiserId() == 0);
+    }
+
+    private static Found counted(StoredAttempt click) {
+        boolean late = ClickRules.isLate(click.attempt().eventTimeMs(), click.stampMs());
+        return new Found(
+                late ? Change.Kind.LATE : Change.Kind.ON_TIME,
+                new Moment(click.position(), click.stampMs()),
+                keyOf(click),
+                click.attempt().costMicros(),
+                null);
+    }
+
+    /** A change's click, and a void that waited for it, may be older than the index, which leaves only the archive. */
+    private List<Change> withRows(List<Found> changes, List<StoredAttempt> met, ClickFilter window) {
+        Map<ClickKey, StoredAttempt> clicks = new HashMap<>();
+        met.forEach(click -> clicks.put(keyOf(click), click));
+        Supplier<List<ClickKey>> lacking = () -> changes.stream()
+                .map(Found::key)
+                .filter(key -> !clicks.containsKey(key))
+                .distinct()
+                .toList();
+        clicks.putAll(history.clicks(lacking.get()));
+        clicks.putAll(history.expired()
+                .firstAttempts(window, lacking.get(), click -> new ClickKey(click.clickId(), click.eventTimeMs())));
+
+        List<Long> positions = changes.stream()
+                .map(Found::verdictPosition)
+                .filter(Objects::nonNull)
+                .toList();
+        Map<Long, VerdictRow> rows = new HashMap<>(history.verdictsAt(positions));
+        rows.putAll(history.expired()
+                .verdictsAt(positions.stream()
+                        .filter(position -> !rows.containsKey(position))
+                        .toList()));
+
+        return changes.stream()
+                .map(change -> {
+                    StoredAttempt click = clicks.get(change.key());
+                    if (click == null) {
+                        throw new IllegalStateException(
+                                "a verdict's history names a click that was never stored: " + change.key());
+                    }
+                    return new Change(
+                            change.kind(),
+                            change.at().position(),
+                            change.at().stampMs(),
+                            periodOf(change),
+                            click.attempt(),
+                            click.stampMs(),
+                            change.verdictPosition() == null ? null : rows.get(change.verdictPosition()));
+                })
+                .toList();
+    }
+
+    private int periodOf(Found change) {
+        return Math.max(
+                calendar.periodOf(change.key().eventTimeMs()),
+                calendar.firstUncutPeriod(change.at().stampMs()));
+    }
+
+    private static ClickKey keyOf(StoredAttempt click) {
+        return new ClickKey(click.attempt().clickId(), click.attempt().eventTimeMs());
+    }
+}

@@ -1,0 +1,104 @@
+package clickledger.storage.clicks;
+
+import static clickledger.core.model.BillingCalendar.DAY_MS;
+import static clickledger.storage.clicks.LoneShard.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.explain.Change;
+import clickledger.core.explain.ChangeReads;
+import clickledger.core.explain.Search;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.Publish;
+import clickledger.core.ledger.Reason;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Verdict;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An entry's causes are found in steps of a bounded size, for 62 days from when it was recorded. */
+class CausesTest {
+    private final LoneShard shard = new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 20_000));
+
+    @Test
+    void aCreditForAnOldClickKeepsItsCausesFor62DaysAndThenNamesTheExport() {
+        Attempt click = new Attempt("old", 17, 4211, START_MS, 250_000, "farm");
+        shard.store(Samples.click("other", START_MS));
+        passDays(0, 0);
+        shard.advanceTo(START_MS + DAY_MS / 2);
+        shard.store(click, click);
+        passDays(1, 59);
+        long voidedMs = START_MS + 59 * DAY_MS;
+        long position = end();
+        shard.store(Samples.voidOf("v", "old", START_MS));
+        Publish.SourceRange range = new Publish.SourceRange(position, end(), voidedMs, voidedMs);
+        LedgerEntry credit = entry(Reason.FRAUD, voidedMs);
+
+        passDays(60, 59 + 62);
+        assertThat(ExplanationChecks.causes(shard, credit, range, 10))
+                .singleElement()
+                .satisfies(cause -> {
+                    assertThat(cause.click()).isEqualTo(click);
+                    assertThat(cause.clickStampMs()).isEqualTo(START_MS + DAY_MS / 2);
+                    assertThat(cause.verdict().verdict().verdictId()).isEqualTo("v");
+                });
+
+        shard.advanceTo(voidedMs + 62 * DAY_MS + 1);
+        assertThatThrownBy(() -> ExplanationChecks.causes(shard, credit, range, 10))
+                .hasMessageContaining("clickledger export --period " + BillingCalendar.name(credit.billingPeriod()));
+    }
+
+    @Test
+    void aViralAdsEntriesAreSummedInStepsOffTheBackgroundThreads() {
+        int clicks = 50_000;
+        for (int first = 0; first < clicks; first += 10_000) {
+            shard.store(IntStream.range(first, first + 10_000)
+                    .mapToObj(id -> Samples.click("c" + id, START_MS))
+                    .toArray(Attempt[]::new));
+        }
+        for (int first = 0; first < clicks; first += 10_000) {
+            shard.store(IntStream.range(first, first + 10_000)
+                    .mapToObj(id -> Samples.voidOf("v", "c" + id, START_MS))
+                    .toArray(Verdict[]::new));
+        }
+        Publish.SourceRange range = new Publish.SourceRange(0, end(), START_MS, START_MS);
+        shard.settle();
+        shard.loop().holdBackground(true);
+
+        for (Reason reason : List.of(Reason.ON_TIME, Reason.FRAUD)) {
+            LedgerEntry entry = entry(reason, START_MS);
+            long count = 0;
+            for (long position = 0; position < range.endPosition(); ) {
+                ChangeReads.Causes step = shard.call(
+                        new ChangeReads.ReadCauses(entry, Change.kindsIn(entry, List.of(entry)), range, position, 0));
+                assertThat(step.count()).isLessThan(clicks / 2);
+                count += step.count();
+                position = step.nextPosition();
+            }
+            assertThat(count).isEqualTo(clicks);
+        }
+    }
+
+    /** With a click each day, so that segments roll and expire. */
+    private void passDays(int first, int last) {
+        for (int day = first; day <= last; day++) {
+            shard.advanceTo(START_MS + day * DAY_MS);
+            shard.store(new Attempt("day" + day, 1, 1, START_MS + day * DAY_MS, 1, null));
+            shard.settle();
+        }
+    }
+
+    private long end() {
+        return shard.call(new Search.ReadEnd()).position();
+    }
+
+    private LedgerEntry entry(Reason reason, long recordedAtMs) {
+        int period = shard.spec().calendar().firstUncutPeriod(recordedAtMs);
+        return new LedgerEntry(
+                17, 4211, START_MS, 1, reason, Amounts.ZERO, Amounts.ZERO, period, 1, recordedAtMs, recordedAtMs);
+    }
+}
