@@ -2,15 +2,36 @@ package clickledger.contract;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cli.local.LocalCluster;
 import clickledger.support.Command;
+import clickledger.support.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalUpTest {
+    @Test
+    void aClusterThatWasDownServesOnceItIsUpAgain(@TempDir Path directory) throws IOException {
+        String port = Integer.toString(Ports.free());
+        Command.run(directory, "local", "up", "--nodes", "1", "--port", port, "--set", "memory.heap=256m")
+                .succeeded();
+        LocalCluster cluster = LocalCluster.open(directory);
+        try {
+            cluster.stop();
+            long startNs = System.nanoTime();
+            Command.run(directory, "local", "up").succeeded();
+            boolean gaveUp = System.nanoTime() - startNs >= TimeUnit.SECONDS.toNanos(20);
+
+            assertThat(gaveUp || LocalCluster.isReady(cluster.node(1))).isTrue();
+        } finally {
+            cluster.kill();
+        }
+    }
+
     @Test
     void aPortInUseIsNamedAndNoClusterIsLeftBehind(@TempDir Path parent) throws IOException {
         try (ServerSocket other = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

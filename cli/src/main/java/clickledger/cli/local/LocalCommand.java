@@ -5,6 +5,7 @@ import clickledger.cluster.config.ConfigException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(name = "local", description = "Run a cluster on this machine, one process a node.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class LocalCommand {
+    private static final Duration RESTART_WAIT = Duration.ofSeconds(20);
+
     @Spec
     CommandSpec command;
 
@@ -53,7 +56,7 @@ public final class LocalCommand {
             requireUnchanged(cluster, creation);
             requireSame("--nodes", nodes, cluster.nodes().size(), "add nodes with: clickledger nodes add");
             requireSame("--port", port, cluster.firstPort(), "its ports cannot change");
-            cluster.start(Launch.PLAIN);
+            startAgain(cluster);
         } else {
             startNew(LocalCluster.create(
                     target.directory, port, new LocalCluster.Shape(nodes, creation.manualClock, creation.settings)));
@@ -93,6 +96,19 @@ public final class LocalCommand {
         } catch (IOException e) {
             cluster.kill();
             throw e;
+        }
+    }
+
+    /** A cluster that was down is wanted for use. It may also be down for good, and then its nodes must say why. */
+    private static void startAgain(LocalCluster cluster) throws IOException {
+        boolean wasDown =
+                cluster.nodes().stream().allMatch(node -> node.process().isEmpty());
+        cluster.start(Launch.PLAIN);
+        if (wasDown) {
+            Polling.until(
+                    RESTART_WAIT,
+                    () -> cluster.nodes().stream()
+                            .allMatch(node -> node.process().isEmpty() || LocalCluster.isReady(node)));
         }
     }
 
