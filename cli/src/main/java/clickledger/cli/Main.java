@@ -22,9 +22,10 @@ import clickledger.cli.members.NodesCommand;
 import clickledger.cli.node.NodeCommand;
 import clickledger.cli.status.ClockCommand;
 import clickledger.cli.status.StatusCommand;
+import clickledger.cli.status.UpgradeCommand;
 import clickledger.cli.token.TokenCommand;
+import clickledger.cluster.members.ReleaseReport;
 import clickledger.core.replica.Refusal;
-import clickledger.server.node.Node;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -63,6 +64,7 @@ import picocli.CommandLine.ScopeType;
             ClockCommand.class,
             NodeCommand.class,
             NodesCommand.class,
+            UpgradeCommand.class,
         })
 public final class Main {
     /** A subcommand that a module above this one brings, as a {@link ServiceLoader} provider. */
@@ -73,7 +75,7 @@ public final class Main {
     static final class Version implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"clickledger " + Node.RELEASE};
+            return new String[] {"clickledger " + ReleaseReport.THIS_RELEASE};
         }
     }
 

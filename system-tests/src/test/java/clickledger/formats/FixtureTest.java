@@ -5,6 +5,7 @@ import static clickledger.contract.Api.row;
 import static clickledger.contract.Api.verdict;
 import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.local.Launch;
@@ -12,6 +13,7 @@ import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
+import clickledger.support.Command;
 import clickledger.support.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +30,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,7 +37,8 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Opens the folders that each release wrote with {@code fixtures/write.sh}: one node with a sealed day, an open day
  * that is partly in checkpoints and partly in the logs, and a backup. Also opens the three-node clusters of 0.2.0 that
- * {@code fixtures/write-killed.py} killed, which says what each holds. Their tokens are good for nothing else.
+ * {@code fixtures/write-killed.py} killed, which says what each holds. {@code 0.1.0-then-0.2.0} is the first
+ * release's folder after 0.2.0 ran on it and took a backup. Their tokens are good for nothing else.
  */
 class FixtureTest {
     private static final Instant NOW = Instant.parse("2027-01-06T11:00:00Z");
@@ -45,12 +47,8 @@ class FixtureTest {
     @TempDir
     Path folder;
 
-    static List<String> releases() {
-        return List.of("0.1.0", "0.2.0");
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = "0.2.0")
+    @ValueSource(strings = {"0.2.0", "0.1.0-then-0.2.0"})
     void aDataDirectoryOfAnyReleaseOpensAndGoesOn(String release) throws IOException {
         try (ManualCluster cluster = new ManualCluster(unpack(release), NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
@@ -62,15 +60,30 @@ class FixtureTest {
 
             // 200 and 100 clicks; one of them void; one more that a void had waited for; one reinstated from before.
             assertThat(row(sealTheOpenDay(cluster), "clicks", "cost_micros")).isEqualTo("300 " + 300 * COST_MICROS);
-            Path files = folder.resolve("node-1/data/click-0/files");
-            eventually().untilAsserted(() -> assertThat(files).isDirectoryNotContaining("glob:**.rows"));
+            clickledger("backup --dir", folder, "--out", folder.resolve("backup"))
+                    .succeeded();
         }
     }
 
-    @ParameterizedTest
-    @MethodSource("releases")
-    void aBackupOfAnyReleaseIsRestored(String release) throws IOException {
-        unpack(release);
+    @Test
+    void whatOnly010HasWrittenIsRefusedAndLeftAsItIs() throws IOException {
+        LocalNode node = unpack("0.1.0").node(1);
+        Map<Path, String> before = contentsOf(node.dataDir());
+
+        node.start(Launch.BRIEF);
+
+        eventually().until(() -> node.process().isEmpty());
+        assertThat(node.logFile()).content().contains("written by 0.1.0", "run 0.2.0");
+        assertThat(contentsOf(node.dataDir())).isEqualTo(before);
+        Command restore =
+                clickledger("restore --nodes 1 --from", folder.resolve("backup"), "--dir", folder.resolve("restored"));
+        assertThat(restore.err()).contains("written by 0.1.0", "run 0.2.0");
+        assertThat(folder.resolve("restored")).doesNotExist();
+    }
+
+    @Test
+    void aBackupOf020IsRestored() throws IOException {
+        unpack("0.2.0");
 
         try (ManualCluster cluster = restore(NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
@@ -162,7 +175,7 @@ class FixtureTest {
     @ValueSource(
             strings = {"config/cluster.def", "data/disk.label", "data/click-0/identity", "data/ledger-0/checkpoint"})
     void aNewerFormatIsRefusedByNameAndLeftAsItIs(String name) throws IOException {
-        LocalNode node = unpack(releases().getLast()).node(1);
+        LocalNode node = unpack("0.2.0").node(1);
         Path file = node.directory().resolve(name);
         byte[] newer = raiseFormat(file);
 
@@ -177,7 +190,7 @@ class FixtureTest {
 
     @Test
     void aNewerBackupIsRefusedByName() throws IOException {
-        unpack(releases().getLast());
+        unpack("0.2.0");
         raiseFormat(folder.resolve("backup/000001.snapshot"));
 
         assertThat(clickledger("restore --from", folder.resolve("backup"), "--dir", folder.resolve("restored"))
@@ -209,6 +222,16 @@ class FixtureTest {
                 .hasSize(3)
                 .isEqualTo(Api.rows(invoices, fields));
         assertThat(Api.rows(api.list("/v1/tokens", "tokens", 10), "name")).contains("books");
+    }
+
+    private static Map<Path, String> contentsOf(Path directory) throws IOException {
+        Map<Path, String> contents = new HashMap<>();
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                contents.put(file, Files.readString(file, ISO_8859_1));
+            }
+        }
+        return contents;
     }
 
     private ManualCluster restore(Instant completeThrough) throws IOException {

@@ -35,7 +35,7 @@ class GoldenTest {
     private static final Path GOLDEN = Path.of("src/test/resources/formats");
 
     static IntStream versions() {
-        return IntStream.rangeClosed(FormatVersion.oldest(), FormatVersion.newest());
+        return IntStream.rangeClosed(1, FormatVersion.newest());
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
@@ -202,6 +203,11 @@ class ScriptedCluster implements ReplicaContext, Shards {
     @Override
     public OptionalLong trustedNowMs() {
         return OptionalLong.empty();
+    }
+
+    @Override
+    public int formatVersion() {
+        return FormatVersion.newest();
     }
 
     @Override

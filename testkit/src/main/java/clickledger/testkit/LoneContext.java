@@ -2,6 +2,7 @@ package clickledger.testkit;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Done;
@@ -69,6 +70,11 @@ public abstract class LoneContext<F extends FileStore> implements ReplicaContext
     @Override
     public List<Integer> voters() {
         return List.of(node());
+    }
+
+    @Override
+    public int formatVersion() {
+        return FormatVersion.newest();
     }
 
     @Override

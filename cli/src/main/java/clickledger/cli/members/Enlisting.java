@@ -154,6 +154,6 @@ final class Enlisting {
                         node.get("generation").intValue()))
                 .map(member -> new Roster.Seat(member, Roster.Duty.ACTIVE))
                 .toList();
-        return new Roster(0, nodes.get("replicas").intValue(), 0, seats, List.of());
+        return Roster.forNewNode(nodes.get("replicas").intValue(), seats);
     }
 }

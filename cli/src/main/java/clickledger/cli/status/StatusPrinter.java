@@ -31,6 +31,9 @@ record StatusPrinter(
                 health.get("now").stringValue("an unknown time"),
                 health.get("node"));
         health.get("checks").forEach(this::printCheck);
+        if (!health.at("/upgrade/state").stringValue("none").equals("none")) {
+            output.line("%-11s %s", "upgrade", UpgradeCommand.summary(health.get("upgrade")));
+        }
         output.line("");
         output.line(NODE_ROW, "node", "state", "zone", "disk free", "url");
         health.get("nodes").forEach(this::printNode);

@@ -1,6 +1,8 @@
 package clickledger.cluster.config;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatVersion;
+import clickledger.core.io.Since;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Partitions;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param local whether it runs on one machine's loopback address, without TLS
  * @param settings the cluster settings as they were given
  * @param origin where it was restored from, if it was
+ * @param formatVersion the one that it starts with
  */
 @Format("cluster.definition")
 public record ClusterDefinition(
@@ -32,7 +35,8 @@ public record ClusterDefinition(
         byte[] adminTokenSha256,
         boolean local,
         SortedMap<String, String> settings,
-        @Nullable Origin origin) {
+        @Nullable Origin origin,
+        @Since(1) int formatVersion) {
 
     /** A snapshot in another cluster's backups. */
     public record Origin(String clusterId, String snapshot) {}
@@ -81,7 +85,14 @@ public record ClusterDefinition(
                 new SecureRandom().nextLong(),
                 settings.get(Setting.SEGMENT_ROWS));
         return new ClusterDefinition(
-                spec, replicas, founders, adminTokenSha256, local, settings.texts(Setting.OF_CLUSTER), null);
+                spec,
+                replicas,
+                founders,
+                adminTokenSha256,
+                local,
+                settings.texts(Setting.OF_CLUSTER),
+                null,
+                FormatVersion.newest());
     }
 
     /** This new cluster, with its own identity and nodes, going on from a snapshot of an old one. */
@@ -99,7 +110,14 @@ public record ClusterDefinition(
                 old.hashKey(),
                 old.segmentRows());
         return new ClusterDefinition(
-                same, replicas, founders, adminTokenSha256, local, settings, new Origin(old.clusterId(), snapshot));
+                same,
+                replicas,
+                founders,
+                adminTokenSha256,
+                local,
+                settings,
+                new Origin(old.clusterId(), snapshot),
+                formatVersion);
     }
 
     /** Whether it may be sent generated traffic, which it bills like any other. */

@@ -96,6 +96,11 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace) im
     }
 
     @Override
+    public int formatVersion() {
+        return services.peers().directory().formatVersion();
+    }
+
+    @Override
     public long clockLagMs() {
         return services.peers().clock().lagMs();
     }

@@ -4,6 +4,7 @@ import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Placement;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -14,9 +15,25 @@ import java.util.Optional;
  * is always the newer.
  *
  * @param lastId the highest node id given out; ids are never used twice
+ * @param formatVersion the newest that any node may write. It rises when an operator finishes an upgrade
  */
 @Format("roster")
-public record Roster(long version, int replicas, int lastId, List<Seat> seats, List<Target> targets) {
+public record Roster(
+        long version,
+        int replicas,
+        int lastId,
+        List<Seat> seats,
+        List<Target> targets,
+        @Since(1) int formatVersion) {
+    public Roster {
+        formatVersion = Math.max(1, formatVersion);
+    }
+
+    /** All that a new node knows until it hears from the others. */
+    public static Roster forNewNode(int replicas, List<Seat> seats) {
+        return new Roster(0, replicas, 0, seats, List.of(), 1);
+    }
+
     /** Whether a node is to hold replicas. */
     public enum Duty {
         ACTIVE,
@@ -40,7 +57,8 @@ public record Roster(long version, int replicas, int lastId, List<Seat> seats, L
                         .toList(),
                 definition.spec().allShards().stream()
                         .map(shard -> new Target(shard, placement.nodes(shard)))
-                        .toList());
+                        .toList(),
+                definition.formatVersion());
     }
 
     public List<Member> members() {

@@ -109,6 +109,27 @@ public sealed interface RosterChange extends Request<Roster> {
         }
     }
 
+    /** Lets all nodes write a newer format version, which those of the checked roster all speak. */
+    @Format("roster.raise-format")
+    record RaiseFormat(int formatVersion, long checkedVersion) implements RosterChange {
+        @Override
+        public Roster applyTo(Roster roster) {
+            if (formatVersion <= roster.formatVersion()) {
+                return roster;
+            }
+            if (roster.version() != checkedVersion) {
+                throw new Refusal(Refusal.Code.CONFLICT, "the nodes have just changed; try again");
+            }
+            return new Roster(
+                    roster.version() + 1,
+                    roster.replicas(),
+                    roster.lastId(),
+                    roster.seats(),
+                    roster.targets(),
+                    formatVersion);
+        }
+    }
+
     private static Roster changeSeat(Roster roster, int node, UnaryOperator<Seat> change) {
         List<Seat> seats = new ArrayList<>(roster.seats());
         Seat seat = roster.seat(node);
@@ -134,6 +155,11 @@ public sealed interface RosterChange extends Request<Roster> {
         }
         int lastId = Math.max(roster.lastId(), seats.getLast().member().id());
         return new Roster(
-                roster.version() + 1, replicas, lastId, seats, Rebalancing.plan(roster.targets(), active, replicas));
+                roster.version() + 1,
+                replicas,
+                lastId,
+                seats,
+                Rebalancing.plan(roster.targets(), active, replicas),
+                roster.formatVersion());
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.cluster.members;
 
+import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
@@ -9,6 +10,7 @@ import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -49,6 +51,10 @@ public final class RosterCopy {
         roster = read(config, machine.config());
         directory = new Directory(config.nodeId(), config.generation(), roster.members());
         directory.update(roster.members(), roster.lastId());
+        if (roster.formatVersion() > FormatVersion.newest()) {
+            throw new ConfigException(Directory.whyTooOld(roster.formatVersion()));
+        }
+        directory.allowFormat(roster.formatVersion());
     }
 
     /** The last roster that the node has heard of. */
@@ -80,6 +86,10 @@ public final class RosterCopy {
 
     /** Starts to trade rosters with the other nodes. */
     public void spread(Transport transport) {
+        transport.serve(
+                ReleaseReport.Read.class,
+                (_, _) -> CompletableFuture.completedFuture(
+                        new ReleaseReport(ReleaseReport.THIS_RELEASE, FormatVersion.newest(), roster.formatVersion())));
         transport.serve(Ask.class, (_, ask) -> {
             Roster own = roster;
             return CompletableFuture.completedFuture(new Newer(own.version() > ask.knownVersion() ? own : null));
@@ -132,6 +142,7 @@ public final class RosterCopy {
         }
         roster = offered;
         directory.update(offered.members(), offered.lastId());
+        directory.allowFormat(offered.formatVersion());
         saved = saved.thenCompose(_ -> machine.loop().blocking(() -> {
                     SmallFile.write(machine.config(), FILE, FORMAT, offered);
                     return Done.DONE;

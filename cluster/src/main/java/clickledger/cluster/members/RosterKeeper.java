@@ -27,8 +27,8 @@ public final class RosterKeeper implements Concern {
     }
 
     @Override
-    public Object apply(byte[] entry) {
-        Roster next = Wire.decode(entry, Roster.class);
+    public Object apply(Object entry) {
+        Roster next = (Roster) entry;
         boolean follows = next.version() == roster.version() + 1;
         if (follows) {
             roster = next;

@@ -1,6 +1,7 @@
 package clickledger.cluster.net;
 
 import clickledger.cluster.config.Member;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Refusal;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public final class Directory {
     private final int ownGeneration;
     private final Map<Integer, Integer> generations = new ConcurrentHashMap<>();
     private final CompletableFuture<String> shutOut = new CompletableFuture<>();
+    private volatile int formatVersion = 1;
     private volatile Listing listing = new Listing(List.of(), 0);
 
     private record Listing(List<Member> members, int lastId) {
@@ -53,6 +55,24 @@ public final class Directory {
         }
     }
 
+    /** The newest format version that this node may write. */
+    public int formatVersion() {
+        return formatVersion;
+    }
+
+    /** Shuts this machine out if its release is too old for that version. */
+    public void allowFormat(int version) {
+        formatVersion = version;
+        if (version > FormatVersion.newest()) {
+            shutOut.complete(whyTooOld(version));
+        }
+    }
+
+    public static String whyTooOld(int version) {
+        return "the cluster has finished an upgrade to format version " + version + ", and this release speaks only "
+                + FormatVersion.newest() + "; run the newer release on this node";
+    }
+
     public List<Member> members() {
         return listing.members();
     }
@@ -61,7 +81,7 @@ public final class Directory {
         return listing.find(node);
     }
 
-    /** Completes with the reason once this machine learns that it has been replaced or removed. */
+    /** Completes with the reason once this machine learns that it has been replaced or removed, or is too old. */
     public CompletableFuture<String> shutOut() {
         return shutOut;
     }

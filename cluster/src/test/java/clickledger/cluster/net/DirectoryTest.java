@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.config.Member;
+import clickledger.core.io.FormatVersion;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +15,17 @@ class DirectoryTest {
     private final Directory first = new Directory(1, 0, FOUNDERS);
     private final Directory old = new Directory(3, 0, FOUNDERS);
     private final Directory successor = new Directory(3, 1, FOUNDERS);
+
+    @Test
+    void aReleaseThatLearnsOfANewerFormatShutsItselfOut() {
+        Directory directory = new Directory(1, 0, List.of(new Member(1, "a:1", "http://a", "z")));
+
+        directory.allowFormat(FormatVersion.newest());
+        assertThat(directory.shutOut()).isNotDone();
+
+        directory.allowFormat(FormatVersion.newest() + 1);
+        assertThat(directory.shutOut().resultNow()).contains("has finished an upgrade");
+    }
 
     @Test
     void aMachineIsIgnoredOnceItsSuccessorHasCalledThoughNoRosterSaysSo() {

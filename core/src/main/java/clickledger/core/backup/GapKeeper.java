@@ -69,8 +69,8 @@ public final class GapKeeper implements Concern {
     }
 
     @Override
-    public Object apply(byte[] entry) {
-        Gap accepted = gap == null || gap.acceptedBy() == null ? Wire.decode(entry, Gap.class) : gap;
+    public Object apply(Object entry) {
+        Gap accepted = gap == null || gap.acceptedBy() == null ? (Gap) entry : gap;
         gap = accepted;
         return accepted;
     }

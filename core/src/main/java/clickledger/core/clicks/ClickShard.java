@@ -13,7 +13,6 @@ import clickledger.core.explain.Searches;
 import clickledger.core.explain.Stories;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.FairQueue;
@@ -115,7 +114,7 @@ public final class ClickShard implements Replica {
             case ChangeReads.ReadCauses read -> explainer.causes(read);
             case ChangeReads.ReadChanges read -> explainer.changes(read);
             case ReadClickStatus _ -> CompletableFuture.completedFuture(status());
-            case SaveCheckpoint _ -> context.propose(Wire.encode(new ClickEntry.Save()));
+            case SaveCheckpoint _ -> context.log(new ClickEntry.Save());
             case HoldBatches hold -> state.outbox.hold(hold);
             default -> Objects.requireNonNullElseGet(searches.handle(request), () -> state.archive.handle(request));
         };

@@ -7,7 +7,6 @@ import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FormatException;
-import clickledger.core.io.Wire;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.SaveCheckpoint;
@@ -101,7 +100,7 @@ final class ClickState {
 
         @Override
         public CompletableFuture<?> propose(Listing listing) {
-            return context.propose(Wire.encode(listing));
+            return context.log(listing);
         }
     }
 }

@@ -8,6 +8,7 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.ControlContext.Entry;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -96,7 +97,7 @@ public final class ControlReplica implements Replica {
     @Override
     public CompletableFuture<?> handle(Request<?> request) {
         if (request instanceof SaveCheckpoint) {
-            return context.propose(Wire.encode(new Entry(NO_CONCERN, new byte[0])));
+            return context.log(new Entry(NO_CONCERN, Done.DONE));
         }
         for (Concern concern : concerns.values()) {
             CompletableFuture<?> answer = concern.handle(request);

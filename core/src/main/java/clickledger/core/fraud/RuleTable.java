@@ -69,9 +69,9 @@ public final class RuleTable implements Concern {
     }
 
     @Override
-    public Object apply(byte[] entry) {
+    public Object apply(Object entry) {
         try {
-            return switch (Wire.decode(entry, Entry.class)) {
+            return switch ((Entry) entry) {
                 case Created created -> create(created);
                 case Retracted retracted -> retract(retracted);
                 case Stepped stepped -> step(stepped);

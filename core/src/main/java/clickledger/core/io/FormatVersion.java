@@ -1,17 +1,13 @@
 package clickledger.core.io;
 
 /**
- * The versions of messages, log entries and checkpoints that this release speaks. One number covers them all, and a
- * release that changes any of them raises it.
+ * The version of messages, log entries and checkpoints. One number covers them all, and a release that changes any of
+ * them raises it. A release reads and writes every version up to its newest.
  */
 public final class FormatVersion {
     private FormatVersion() {}
 
-    /** A cluster must have finished its upgrade to this version before it runs this release. */
-    public static int oldest() {
-        return 1;
-    }
-
+    /** Not a constant, which other classes would copy: a test builds a next release by replacing a few classes. */
     public static int newest() {
         return 1;
     }

@@ -8,7 +8,6 @@ import clickledger.core.model.AttemptRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -38,7 +37,7 @@ final class OldClicks {
         return switch (old[1]) {
             case 'w' -> writes(old, recordEnd);
             case 'l' -> new OldRecord(Arrays.copyOfRange(old, HEAD_BYTES, recordEnd)).as("click.log.listing");
-            case 'c' -> new OldRecord(JsonNodeFactory.instance.objectNode()).as("click.log.save");
+            case 'c' -> OldRecord.empty().as("click.log.save");
             default -> throw new FormatException("a click log entry has kind " + old[1] + ", which 0.2.0 never wrote");
         };
     }

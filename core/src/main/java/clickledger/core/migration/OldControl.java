@@ -2,7 +2,6 @@ package clickledger.core.migration;
 
 import clickledger.core.io.FormatException;
 import java.util.List;
-import java.util.Locale;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The control shard of 0.2.0, whose entries and checkpoints wrap those of its concerns. */
@@ -11,10 +10,10 @@ final class OldControl {
 
     static byte[] entry(OldRecord entry) {
         String concern = entry.fields().get("concern").stringValue();
-        if (!concern.isEmpty()) {
-            OldRecord body = new OldRecord(entry.fields().get("body").binaryValue());
-            entry.fields().put("body", entryOf(concern, body));
-        }
+        OldRecord body = concern.isEmpty()
+                ? OldRecord.empty()
+                : new OldRecord(entry.fields().get("body").binaryValue());
+        entry.fields().putArray("body").add(idOf(concern, body)).add(body.fields());
         return entry.as("control.log");
     }
 
@@ -28,14 +27,13 @@ final class OldControl {
         return state.without("format").as("control.checkpoint");
     }
 
-    private static byte[] entryOf(String concern, OldRecord entry) {
+    private static String idOf(String concern, OldRecord entry) {
         return switch (concern) {
-            case "clock" -> entry.as("time.manual");
-            case "gap" -> entry.as("gap");
-            case "periods" -> entry.as("seal");
-            case "roster" -> entry.as("roster");
-            case "rules" -> entry.as("rules.log." + entry.takeType().toLowerCase(Locale.ROOT));
-            case "tokens" -> entry.as("tokens.log." + entry.takeType().toLowerCase(Locale.ROOT));
+            case "" -> "done";
+            case "clock" -> "time.manual";
+            case "gap", "roster" -> concern;
+            case "periods" -> "seal";
+            case "rules", "tokens" -> concern + ".log." + entry.takeType();
             default -> throw unknown(concern);
         };
     }

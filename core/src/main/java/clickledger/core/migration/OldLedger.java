@@ -1,14 +1,12 @@
 package clickledger.core.migration;
 
-import java.util.Locale;
-
 /** A ledger shard of 0.2.0. */
 final class OldLedger {
     private OldLedger() {}
 
     /** Gather, Correct, Save or Close. */
     static byte[] entry(OldRecord entry) {
-        return entry.as("ledger.log." + entry.takeType().toLowerCase(Locale.ROOT));
+        return entry.as("ledger.log." + entry.takeType());
     }
 
     static byte[] checkpoint(OldRecord state) {

@@ -1,6 +1,7 @@
 package clickledger.core.migration;
 
 import clickledger.core.io.Header;
+import java.util.Locale;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.cbor.CBORMapper;
@@ -14,13 +15,17 @@ record OldRecord(ObjectNode fields) {
         this((ObjectNode) CBOR.readTree(bytes));
     }
 
+    static OldRecord empty() {
+        return new OldRecord(CBOR.createObjectNode());
+    }
+
     static boolean isOld(byte[] bytes) {
         return Byte.toUnsignedInt(bytes[0]) >> 5 == CBOR_MAP;
     }
 
-    /** Takes out the simple name of the class, by which 0.2.0 told the records of a sealed interface apart. */
+    /** Takes out the simple name of the class, by which 0.2.0 told the records of a sealed interface apart, in lower case. */
     String takeType() {
-        return fields.remove("@type").stringValue();
+        return fields.remove("@type").stringValue().toLowerCase(Locale.ROOT);
     }
 
     OldRecord without(String field) {

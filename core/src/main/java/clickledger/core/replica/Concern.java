@@ -14,7 +14,7 @@ public interface Concern {
     }
 
     /** Applies what this concern gave to {@link ControlContext#propose}, and returns the proposer's result. */
-    Object apply(byte[] entry);
+    Object apply(Object entry);
 
     /** All that its entries have built, for a checkpoint. */
     byte[] state();

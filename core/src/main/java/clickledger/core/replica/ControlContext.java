@@ -1,7 +1,7 @@
 package clickledger.core.replica;
 
 import clickledger.core.io.Format;
-import clickledger.core.io.Wire;
+import clickledger.core.io.Tagged;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -9,11 +9,11 @@ import java.util.function.Supplier;
 public record ControlContext(String concern, ReplicaContext replica) {
     /** An entry of the control shard's log. */
     @Format("control.log")
-    public record Entry(String concern, byte[] body) {}
+    public record Entry(String concern, @Tagged Object body) {}
 
-    /** Logs a record, encoded with {@link Wire}, for this concern's {@link Concern#apply}. */
+    /** Logs a record for this concern's {@link Concern#apply}. */
     public CompletableFuture<Object> propose(Object entry) {
-        return replica.propose(Wire.encode(new Entry(concern, Wire.encode(entry))));
+        return replica.log(new Entry(concern, entry));
     }
 
     /** A linearizable read, which only the leader answers. */

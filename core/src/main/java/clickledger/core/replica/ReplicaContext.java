@@ -2,6 +2,8 @@ package clickledger.core.replica;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.Header;
+import clickledger.core.io.Wire;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import java.util.List;
@@ -27,6 +29,24 @@ public interface ReplicaContext {
      * Fails with {@code NOT_LEADER} if it was certainly not stored, and otherwise with {@code UNKNOWN}.
      */
     CompletableFuture<Object> propose(byte[] entry);
+
+    /** Proposes a record as {@link Wire} encodes it, unless it holds something that some node may not be able to read. */
+    default CompletableFuture<Object> log(Object entry) {
+        byte[] bytes = Wire.encode(entry);
+        Header header = Header.read(bytes, 0);
+        return header.version() <= formatVersion()
+                ? propose(bytes)
+                : CompletableFuture.failedFuture(new Refusal(
+                        Refusal.Code.UNAVAILABLE,
+                        header.id() + " needs format version " + header.version()
+                                + "; an operator must finish the upgrade first"));
+    }
+
+    /**
+     * The newest {@link clickledger.core.io.FormatVersion} that may be logged or sent. It only rises, and replicas learn of
+     * that at different times, so it may steer what a leader proposes but never how an entry is applied.
+     */
+    int formatVersion();
 
     /** Completes once this replica, as leader, has applied all that was committed before the call (ReadIndex). */
     CompletableFuture<Done> readBarrier();

@@ -45,8 +45,8 @@ public final class Periods implements Concern {
     }
 
     @Override
-    public Object apply(byte[] entry) {
-        Seal seal = Wire.decode(entry, Seal.class);
+    public Object apply(Object entry) {
+        Seal seal = (Seal) entry;
         if (seal.period() == firstUnsealed()) {
             seals.add(seal);
             if (sealer != null) {

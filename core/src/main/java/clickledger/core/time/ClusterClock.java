@@ -56,8 +56,8 @@ public final class ClusterClock implements Concern {
     }
 
     @Override
-    public Object apply(byte[] entry) {
-        manualMs = Math.max(manualMs, Wire.decode(entry, Time.class).nowMs());
+    public Object apply(Object entry) {
+        manualMs = Math.max(manualMs, ((Time) entry).nowMs());
         return Done.DONE;
     }
 

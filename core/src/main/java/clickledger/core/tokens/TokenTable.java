@@ -57,8 +57,8 @@ public final class TokenTable implements Concern {
     }
 
     @Override
-    public Object apply(byte[] entry) {
-        return switch (Wire.decode(entry, Entry.class)) {
+    public Object apply(Object entry) {
+        return switch ((Entry) entry) {
             case Created(Token token) -> create(token);
             case Revoked revoked -> revoke(revoked);
         };

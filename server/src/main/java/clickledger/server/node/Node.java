@@ -8,6 +8,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.LocalMachine;
+import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.migration.FolderMigration;
 import clickledger.cluster.net.Certificates;
@@ -30,7 +31,6 @@ import java.nio.channels.FileChannel;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
@@ -38,9 +38,6 @@ import org.slf4j.LoggerFactory;
 
 /** One node: its parts, started in order and stopped in reverse. */
 public final class Node implements AutoCloseable {
-    /** From the jar's manifest. */
-    public static final String RELEASE =
-            Objects.requireNonNullElse(Node.class.getPackage().getImplementationVersion(), "unreleased");
 
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
@@ -131,7 +128,7 @@ public final class Node implements AutoCloseable {
                 "node {} of cluster {} has started, on release {}",
                 config.nodeId(),
                 config.spec().clusterId(),
-                RELEASE);
+                ReleaseReport.THIS_RELEASE);
     }
 
     private <T extends AutoCloseable> T own(T part) {

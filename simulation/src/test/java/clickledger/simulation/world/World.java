@@ -2,6 +2,7 @@ package clickledger.simulation.world;
 
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.members.Roster;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
@@ -146,6 +147,13 @@ public final class World {
                 .mapToObj(id -> new clickledger.cluster.config.Member(id, "node" + id + ":1", "", "zone" + id))
                 .toList();
         return new ClusterDefinition(
-                spec, nodeCount < 5 ? 3 : 5, founders, new byte[32], false, new TreeMap<>(), origin);
+                spec,
+                nodeCount < 5 ? 3 : 5,
+                founders,
+                new byte[32],
+                false,
+                new TreeMap<>(),
+                origin,
+                FormatVersion.newest());
     }
 }

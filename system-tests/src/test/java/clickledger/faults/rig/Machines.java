@@ -28,6 +28,7 @@ import tools.jackson.databind.JsonNode;
 public final class Machines implements AutoCloseable {
     private final Network network = new Network();
     private final Map<Integer, SmallDisk> smallDisks = new HashMap<>();
+    private final Map<Integer, NextRelease> upgraded = new HashMap<>();
     private final Consumer<String> note;
     private final LocalCluster cluster;
     private final List<String> jvmOptions;
@@ -94,7 +95,8 @@ public final class Machines implements AutoCloseable {
                 .map(member -> new Roster.Seat(member, Roster.Duty.ACTIVE))
                 .toList();
         LocalNode node = cluster.addNode(slot, slot, Map.of());
-        RosterCopy.write(node.configDir(), new Roster(0, roster.get("replicas").asInt(), 0, seats, List.of()));
+        RosterCopy.write(
+                node.configDir(), Roster.forNewNode(roster.get("replicas").asInt(), seats));
         return slot;
     }
 
@@ -108,7 +110,13 @@ public final class Machines implements AutoCloseable {
     public void start(int... nodes) throws IOException {
         note("start", nodes);
         for (int node : nodes) {
-            List<String> prefix = smallDisks.containsKey(node) ? smallDisk(node).prefix() : List.of();
+            List<String> prefix = new ArrayList<>();
+            if (smallDisks.containsKey(node)) {
+                prefix.addAll(smallDisk(node).prefix());
+            }
+            if (upgraded.get(node) != null) {
+                prefix.addAll(upgraded.get(node).prefix());
+            }
             node(node).start(new Launch(prefix, jvmOptions, TestNode.class.getName()));
         }
     }
@@ -124,6 +132,18 @@ public final class Machines implements AutoCloseable {
             });
         }
         note("ready", nodes);
+    }
+
+    /** From its next start the node runs that release, or with null this one. */
+    public void install(int node, NextRelease release) {
+        note(release == null ? "install this release on" : "install the next release on", node);
+        upgraded.put(node, release);
+    }
+
+    /** SIGTERM, as for a planned restart. */
+    public void stop(int node) {
+        note("stop", node);
+        node(node).stop();
     }
 
     /** SIGKILL, to all at the same moment. */

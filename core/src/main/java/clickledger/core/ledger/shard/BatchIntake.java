@@ -1,6 +1,5 @@
 package clickledger.core.ledger.shard;
 
-import clickledger.core.io.Wire;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeliverBatches.Applied;
 import clickledger.core.ledger.DeltaBatch;
@@ -184,7 +183,7 @@ final class BatchIntake {
     private void submit(Gather command, List<Delivery> taken) {
         inFlight = true;
         proposals++;
-        context.propose(Wire.encode(command)).whenComplete((_, failure) -> {
+        context.log(command).whenComplete((_, failure) -> {
             inFlight = false;
             for (Delivery delivery : taken) {
                 if (failure == null) {

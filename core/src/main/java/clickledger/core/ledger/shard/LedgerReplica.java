@@ -154,7 +154,7 @@ public final class LedgerReplica implements Replica {
                     leadersIntake();
                     yield sealing.close(close);
                 }
-                case SaveCheckpoint _ -> context.propose(Wire.encode(new LedgerCommand.Save()));
+                case SaveCheckpoint _ -> context.log(new LedgerCommand.Save());
                 case ListSealedFiles(int period) ->
                     CompletableFuture.completedFuture(new ListSealedFiles.Found(writer.filesThrough(period)));
                 case Query<?> query -> reads.handle(query.caller(), query.request());

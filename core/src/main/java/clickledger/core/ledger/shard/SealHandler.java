@@ -1,6 +1,5 @@
 package clickledger.core.ledger.shard;
 
-import clickledger.core.io.Wire;
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.PartitionSums;
@@ -71,7 +70,7 @@ final class SealHandler {
         requireWellFormed(request.adjustments());
         LedgerCommand command =
                 new LedgerCommand.Correct(request.period(), request.round(), request.basedOn(), request.adjustments());
-        return context.propose(Wire.encode(command)).thenCompose(_ -> {
+        return context.log(command).thenCompose(_ -> {
             Sealing.Adjusted adjusted = new Sealing.Adjusted(positions.adjustments(request.period()));
             return writer.settled().thenApply(_ -> adjusted);
         });
@@ -82,7 +81,7 @@ final class SealHandler {
         requireDrained(period);
         CompletableFuture<?> logged = period <= positions.closedThrough()
                 ? CompletableFuture.completedFuture(null)
-                : context.propose(Wire.encode(new LedgerCommand.Close(period, request.adjustments())));
+                : context.log(new LedgerCommand.Close(period, request.adjustments()));
         return logged.thenCompose(_ -> {
                     if (positions.adjustments(period) != request.adjustments()) {
                         throw new Refusal(

@@ -33,7 +33,8 @@ public record Health(
         List<NodeHealth> nodes,
         List<ClickShard> clickShards,
         List<LedgerShard> ledgerShards,
-        List<HotAd> hotAds) {
+        List<HotAd> hotAds,
+        Upgrade upgrade) {
 
     record NodeHealth(
             int id,
@@ -124,10 +125,14 @@ public record Health(
     public static Route route(NodeServices node, SealCache seals) {
         return Route.get(
                         "/v1/health", "Whether the cluster is accepting, replicated, fresh and sealing, and if not why")
-                .json(Health.class, _ -> Survey.take(node, seals).thenApply(survey -> of(survey, node.self())));
+                .json(
+                        Health.class,
+                        _ -> Survey.take(node, seals)
+                                .thenCombine(
+                                        Upgrade.survey(node), (survey, upgrade) -> of(survey, upgrade, node.self())));
     }
 
-    static Health of(Survey survey, int self) {
+    static Health of(Survey survey, Upgrade upgrade, int self) {
         List<Diagnosis.Check> checks = Diagnosis.of(survey);
         Long nowMs = survey.progress().nowMs();
         return new Health(
@@ -145,7 +150,8 @@ public record Health(
                 survey.progress().spec().shards(ShardId.Kind.LEDGER).stream()
                         .map(shard -> ledgerShard(shard, survey.progress()))
                         .toList(),
-                hotAds(survey));
+                hotAds(survey),
+                upgrade);
     }
 
     private static ClickShard clickShard(ShardId shard, Survey survey) {

@@ -91,12 +91,16 @@ public record Survey(Progress progress, Details details) {
         var replicas =
                 ifAnswered(ask(node, ShardId.CONTROL, new RosterChange.Read()).thenApply(Roster::replicas));
         var clicks = fromEach(node.spec().shards(ShardId.Kind.CLICK), shard -> ask(node, shard, new ReadClickStatus()));
-        var hosts = fromEach(ids, id -> node.shards().callNode(id, new HostReport.Read(), TIMEOUT_MS));
-        var gateways = fromEach(ids, id -> node.shards().callNode(id, new GatewayReport.Read(), TIMEOUT_MS));
-        var sideDisks = fromEach(ids, id -> node.shards().callNode(id, new SideDisks.Read(), TIMEOUT_MS));
+        var hosts = fromNodes(node, ids, new HostReport.Read());
+        var gateways = fromNodes(node, ids, new GatewayReport.Read());
+        var sideDisks = fromNodes(node, ids, new SideDisks.Read());
         return CompletableFuture.allOf(replicas, clicks, hosts, gateways, sideDisks)
                 .thenApply(_ -> new Details(
                         replicas.join().orElse(null), clicks.join(), hosts.join(), gateways.join(), sideDisks.join()));
+    }
+
+    static <R> CompletableFuture<Map<Integer, R>> fromNodes(NodeServices node, List<Integer> ids, Request<R> request) {
+        return fromEach(ids, id -> node.shards().callNode(id, request, TIMEOUT_MS));
     }
 
     private static <R> CompletableFuture<R> ask(NodeServices node, ShardId shard, Request<R> request) {

@@ -54,6 +54,8 @@ class RolesTest {
             GET /v1/clock: operator
             POST /v1/clock/confirm: operator
             GET /v1/health: operator
+            GET /v1/upgrade: operator
+            POST /v1/upgrade/finish: operator
             GET /v1/periods/{period}/seal: finance operator
             GET /v1/periods/{period}/conflicts: fraud finance operator
             GET /v1/periods/{period}/unmatched: fraud finance operator

@@ -63,7 +63,10 @@ class HealthTest {
 
     private Health health() {
         Survey.Progress progress = new Survey.Progress(SPEC, nodes, NOW_MS, null, nextSeal, ledgers);
-        return Health.of(new Survey(progress, new Survey.Details(replicas, clicks, hosts, gateways, sideDisks)), 1);
+        return Health.of(
+                new Survey(progress, new Survey.Details(replicas, clicks, hosts, gateways, sideDisks)),
+                Upgrade.of(List.of(), Map.of()),
+                1);
     }
 
     private List<String> problems() {
