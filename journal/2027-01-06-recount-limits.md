@@ -24,4 +24,8 @@ pass that runs out of room anyway is divided.
 Ten million ids, each sent twice with another cost, with 1 GiB, two threads and no spill at all, took 16 passes and 72 s on a busy machine. My first estimate
 gave the gathered rows all the memory that judging needs too. Every pass then failed once and was divided by five, which tripled the time.
 
+Ranges of ids can't divide one id that a stuck sender repeats. So once a range is a thousandth of all ids and still fails, its attempts are a view over the files, and the
+slice of stamps is halved until its corrections fit. Three million retries in 128 MiB with no spill took 32 s, most of it in the passes that close in on the id.
+The property test passes with that mode forced on.
+
 The corrections and findings of a pass are saved only while they fit. Without them a descent makes the passes again, and a list of conflicts is refused.

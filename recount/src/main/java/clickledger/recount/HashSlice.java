@@ -23,6 +23,11 @@ record HashSlice(long first, long last) {
         return (double) (last - first) / (double) Long.MAX_VALUE;
     }
 
+    /** If so few ids don't fit, a single one is the cause, and dividing further is no use. */
+    boolean isNarrow() {
+        return share() < 1e-3;
+    }
+
     /** SQL that tells whether a hash is in it. */
     String test(String hash) {
         return equals(ALL) ? "true" : hash + " BETWEEN " + first + " AND " + last;

@@ -46,9 +46,6 @@ public final class PeriodRecount implements AutoCloseable {
     /** A pass that runs out of room is divided into so many. */
     private static final int PARTS_OF_A_PASS = 4;
 
-    /** If so few ids don't fit, a single one is the cause, and dividing further is no use. */
-    private static final double SMALLEST_SHARE = 1e-4;
-
     private static final Comparator<Window> WINDOW_ORDER = Comparator.comparingLong(Window::advertiserId)
             .thenComparingLong(window -> window.startMs() / 3_600_000)
             .thenComparingLong(Window::adId)
@@ -96,12 +93,12 @@ public final class PeriodRecount implements AutoCloseable {
         unfinished = true;
         archive.update(manifest);
         if (hasRowsFrom(fromMs)) {
-            try (Database database = open(fromMs, room())) {
+            try (Database database = open(fromMs, throughMs, room())) {
                 archive.proveWhole(database, fromMs, throughMs - 1);
                 defineChanges(database, attemptsFrom(fromMs), "corrections");
                 addChanges(database);
             }
-            pass(fromMs, HashSlice.ALL, (database, found) -> {
+            pass(fromMs, throughMs, HashSlice.ALL, (database, found) -> {
                 counts = counts.plus(found);
                 defineChanges(database, List.of(), "corrections");
                 addChanges(database);
@@ -189,12 +186,12 @@ public final class PeriodRecount implements AutoCloseable {
             return;
         }
         List<Path> saved = corrections.files();
-        try (Database database = open(fromMs, room())) {
+        try (Database database = open(fromMs, throughMs, room())) {
             defineChanges(database, attemptsFrom(fromMs), saved.isEmpty() ? "corrections" : Database.parquet(saved));
             queries.accept(database);
         }
         if (!corrections.isWhole()) {
-            pass(fromMs, HashSlice.ALL, (database, _) -> {
+            pass(fromMs, throughMs, HashSlice.ALL, (database, _) -> {
                 defineChanges(database, List.of(), "corrections");
                 queries.accept(database);
             });
@@ -225,23 +222,22 @@ public final class PeriodRecount implements AutoCloseable {
     }
 
     /**
-     * Judges a range of ids, in as many passes over the files as it takes for each pass to fit in memory and on the
+     * Judges a range of ids in a slice of stamps, in as many passes over the files as it takes for each pass to fit in memory and on the
      * disk. The tables {@code corrections} and {@code findings} of each pass go to the caller.
      */
-    private void pass(long fromMs, HashSlice ids, BiConsumer<Database, Counts> into) {
+    private void pass(long fromMs, long toMs, HashSlice ids, BiConsumer<Database, Counts> into) {
         Limits room = room();
-        boolean divisible = ids.share() > SMALLEST_SHARE;
         long parts;
         Counts found = null;
-        try (Database database = open(fromMs, room)) {
+        try (Database database = open(fromMs, toMs, room)) {
             try {
-                SliceRecount slice = new SliceRecount(database, archive, room, ids, borders.endMs(), fromMs, throughMs);
+                SliceRecount slice = new SliceRecount(database, archive, room, ids, borders.endMs(), fromMs, toMs);
                 parts = room.passesOver(slice.findSuspects());
-                if (parts <= 1 || !divisible) {
+                if (parts <= 1 || ids.isNarrow()) {
                     found = slice.judgeSuspects();
                 }
             } catch (Database.OutOfRoomException e) {
-                if (!divisible) {
+                if (ids.isNarrow() && toMs - fromMs == 1) {
                     throw e;
                 }
                 parts = PARTS_OF_A_PASS;
@@ -251,8 +247,14 @@ public final class PeriodRecount implements AutoCloseable {
                 return;
             }
         }
-        // One more, since the parts are not exactly equal.
-        ids.split(parts + 1).forEach(part -> pass(fromMs, part, into));
+        if (ids.isNarrow()) {
+            long middleMs = fromMs + (toMs - fromMs) / 2;
+            pass(fromMs, middleMs, ids, into);
+            pass(middleMs, toMs, ids, into);
+        } else {
+            // One more, since the parts are not exactly equal.
+            ids.split(parts + 1).forEach(part -> pass(fromMs, toMs, part, into));
+        }
     }
 
     private void addChanges(Database database) {
@@ -271,13 +273,13 @@ public final class PeriodRecount implements AutoCloseable {
         return limits.withFreeDisk(scratch.freeBytes());
     }
 
-    private Database open(long fromMs, Limits room) {
+    private Database open(long fromMs, long toMs, Limits room) {
         Database database = new Database(room, scratch.resolve("spill"));
         database.set("start_ms", borders.startMs());
         database.set("end_ms", borders.endMs());
         database.set("previous_cut_ms", borders.previousCutMs());
         database.set("from_ms", fromMs);
-        database.set("to_ms", throughMs);
+        database.set("to_ms", toMs);
         database.set("rules_version", Rules.VERSION);
         database.execute(Database.script("rules"));
         return database;

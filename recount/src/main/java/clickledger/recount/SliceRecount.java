@@ -4,7 +4,7 @@ import static clickledger.recount.PeriodBorders.DAY_MS;
 
 import clickledger.recount.SegmentFiles.Kind;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -23,8 +23,8 @@ final class SliceRecount {
     private final long endMs;
     private final long fromMs;
     private final long lastMs;
-    private final Set<Long> attemptsLoaded = new HashSet<>();
-    private final Set<Long> verdictsLoaded = new HashSet<>();
+    private final Set<SegmentFiles> attemptsLoaded = new LinkedHashSet<>();
+    private final Set<SegmentFiles> verdictsLoaded = new LinkedHashSet<>();
 
     SliceRecount(
             Database database,
@@ -56,12 +56,17 @@ final class SliceRecount {
 
     /** The second step. The counts leave out the invalid attempts, which need no history. */
     Counts judgeSuspects() {
+        if (ids.isNarrow()) {
+            database.execute("ALTER TABLE attempt_history RENAME TO none; CREATE VIEW attempt_history AS FROM none");
+        }
         load(Kind.VERDICTS, recentVerdicts());
         load(Kind.ATTEMPTS, archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs));
         loadUntilSettled();
         judge();
-        // What follows needs the room.
-        database.execute("DROP TABLE attempt_history; DROP TABLE verdict_history; DROP TABLE suspects");
+        if (!ids.isNarrow()) {
+            // What follows needs the room.
+            database.execute("DROP TABLE attempt_history; DROP TABLE verdict_history; DROP TABLE suspects");
+        }
         return new Counts(
                 0,
                 database.number("SELECT count(*) FROM corrections WHERE voided = 0"),
@@ -97,10 +102,10 @@ final class SliceRecount {
 
     /** Gathers the suspects' rows from those of the files that were not read yet, and says whether it found any. */
     private boolean load(Kind kind, List<SegmentFiles> segments) {
-        Set<Long> loaded = kind == Kind.ATTEMPTS ? attemptsLoaded : verdictsLoaded;
+        Set<SegmentFiles> loaded = kind == Kind.ATTEMPTS ? attemptsLoaded : verdictsLoaded;
         List<SegmentFiles> unread = new ArrayList<>();
         for (SegmentFiles segment : segments) {
-            if (loaded.add(segment.number())) {
+            if (loaded.add(segment)) {
                 unread.add(segment);
             }
         }
@@ -108,14 +113,23 @@ final class SliceRecount {
             return false;
         }
         long before = historyRows();
-        database.set(kind.label(), archive.table(kind, unread));
-        database.execute(Database.script("load-" + kind.label()));
+        if (kind == Kind.VERDICTS) {
+            database.set("verdicts", archive.table(kind, unread));
+            database.execute(Database.script("load-verdicts"));
+        } else if (ids.isNarrow()) {
+            // One id may have more attempts than fit anywhere, so they stay in their files.
+            database.set("attempts", archive.table(kind, loaded));
+            database.execute("CREATE OR REPLACE VIEW attempt_history AS " + Database.script("load-attempts"));
+        } else {
+            database.set("attempts", archive.table(kind, unread));
+            database.execute("INSERT INTO attempt_history " + Database.script("load-attempts"));
+        }
         return historyRows() > before;
     }
 
     /** Applies the rules to the gathered rows. */
     private void judge() {
-        long ranges = limits.rangesOfHistory(historyRows());
+        long ranges = ids.isNarrow() ? 1 : limits.rangesOfHistory(historyRows());
         if (ranges > MAX_RANGES_UNSORTED) {
             database.execute("""
                     CREATE OR REPLACE TABLE attempt_history AS FROM attempt_history ORDER BY id_hash;

@@ -74,10 +74,10 @@ class PeriodRecountTest {
 
     /** A stuck sender's rows all fall into one range, however many ranges there are. */
     @Test
-    void staysWithinItsMemoryWhenOneIdIsRetriedWithoutEnd() {
-        int rows = Integer.getInteger("recount.retries", 1_000_000);
+    void needsNoDiskWhenOneIdIsRetriedWithoutEnd() {
+        int rows = Integer.getInteger("recount.retries", 2_000_000);
         List<SegmentFiles> manifest = List.of(generate(0, rows, "repeat('x', 36)", "5"));
-        try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 1L << 32))) {
+        try (PeriodRecount recount = start(folder::resolve, new Limits(2, 128 << 20, 0))) {
             recount.advance(_ -> manifest, Long.MAX_VALUE);
             assertThat(recount.counts().duplicates()).isEqualTo(rows - 1);
         }
@@ -214,11 +214,18 @@ class PeriodRecountTest {
             database.set("file", Database.literal(file));
             database.set("now", START_MS);
             database.execute("""
-                    COPY (SELECT range AS position, ${now} AS stamp_ms, %s AS click_id, 1::BIGINT AS ad_id,
+                    COPY (SELECT range AS position, ${now} + range // 1000 AS stamp_ms, %s AS click_id, 1::BIGINT AS ad_id,
                         1::BIGINT AS advertiser_id, ${now} AS event_time_ms, %s::BIGINT AS cost_micros FROM range(%d, %d))
                     TO ${file}""".formatted(id, cost, number * rows, (number + 1) * rows));
         }
         SegmentFiles.File attempts = new SegmentFiles.File(file.getFileName().toString(), Hashing.of(file));
-        return new SegmentFiles(number, number * rows, (number + 1) * rows, START_MS, START_MS, attempts, null);
+        return new SegmentFiles(
+                number,
+                number * rows,
+                (number + 1) * rows,
+                START_MS + number * rows / 1000,
+                START_MS + ((number + 1) * rows - 1) / 1000,
+                attempts,
+                null);
     }
 }

@@ -253,6 +253,14 @@ class SealAndAuditTest {
     }
 
     @Test
+    void refusesASealOfNewerRules(@TempDir Path temporary) throws IOException {
+        ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        assertFails(
+                "needs a newer release",
+                forged.changeSeal(seal -> seal.put("rules_version", 99)).verify());
+    }
+
+    @Test
     void refusesALinkedFolder(@TempDir Path temporary) throws IOException {
         ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
         Files.createSymbolicLink(temporary.resolve("click-3"), temporary.resolve("click-0"));

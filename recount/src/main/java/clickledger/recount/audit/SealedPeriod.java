@@ -2,6 +2,7 @@ package clickledger.recount.audit;
 
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.PeriodBorders;
+import clickledger.recount.Rules;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.List;
@@ -79,7 +80,13 @@ public record SealedPeriod(
                 throw new BrokenArchiveException(
                         Export.SEAL, "has format " + format + ", and this release reads 1 to " + FORMAT);
             }
-            return JSON.readValue(document, SealedPeriod.class);
+            SealedPeriod seal = JSON.readValue(document, SealedPeriod.class);
+            if (seal.rulesVersion != null && seal.rulesVersion > Rules.VERSION) {
+                throw new BrokenArchiveException(
+                        Export.SEAL,
+                        "follows version " + seal.rulesVersion + " of the rules, which needs a newer release");
+            }
+            return seal;
         } catch (JacksonException e) {
             throw new BrokenArchiveException(Export.SEAL, "is no seal: " + e.getOriginalMessage());
         }
