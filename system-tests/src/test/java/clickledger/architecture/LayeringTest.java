@@ -120,17 +120,25 @@ class LayeringTest {
     }
 
     @Test
-    void aNodeLeavesTheCommonPoolAlone() {
+    void nothingUsesTheCommonPool() {
         noClasses()
-                .that()
-                .resideInAnyPackage(
-                        "clickledger.core..", "clickledger.storage..", "clickledger.cluster..", "clickledger.server..")
                 .should()
                 .accessTargetWhere(describe(
                         "it runs on the common pool",
                         (JavaAccess<?> access) -> COMMON_POOL
                                 .matcher(access.getTarget().getFullName())
                                 .matches()))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyTheEntrancesForOldDataKnowTheMigration() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("..migration..", "..cluster.backup..", "..server.node..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("..migration..")
                 .check(PRODUCT);
     }
 

@@ -4,6 +4,7 @@ import clickledger.bench.traffic.Fraud;
 import clickledger.bench.traffic.ManualSteps;
 import clickledger.bench.traffic.Population;
 import clickledger.bench.traffic.Sent;
+import clickledger.bench.traffic.Slices;
 import clickledger.bench.traffic.Traffic;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -11,7 +12,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,11 +57,11 @@ public final class Expected {
 
     /** Give {@code billing} only on the manual clock, where stamps, and so billing periods, are known. */
     public static Expected of(Traffic traffic, Sent sent, @Nullable Billing billing) {
-        int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
-        return IntStream.range(0, threads)
-                .parallel()
-                .mapToObj(part -> new Expected(traffic, sent, billing)
-                        .count(sent.attempts() * part / threads, sent.attempts() * (part + 1) / threads))
+        return Slices.map(
+                        sent.attempts(),
+                        MAX_THREADS,
+                        (from, end) -> new Expected(traffic, sent, billing).count(from, end))
+                .stream()
                 .reduce(Expected::addAll)
                 .orElseThrow();
     }

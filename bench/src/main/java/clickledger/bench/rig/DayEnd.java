@@ -16,7 +16,6 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -70,8 +69,7 @@ final class DayEnd {
                             "period %s sealed %.1f s after its cut",
                             day, Duration.between(midnight, Instant.now()).toMillis() / 1000.0);
                 },
-                CompletableFuture.delayedExecutor(
-                        Duration.between(Instant.now(), midnight).toMillis(), TimeUnit.MILLISECONDS));
+                NodeFault.after(Duration.between(Instant.now(), midnight)));
     }
 
     /** The zone in which this is midnight. */

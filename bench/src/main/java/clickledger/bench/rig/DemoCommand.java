@@ -1,7 +1,5 @@
 package clickledger.bench.rig;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import clickledger.bench.run.LoadReport;
 import clickledger.bench.run.Progress;
 import clickledger.cli.Main;
@@ -118,7 +116,7 @@ public final class DemoCommand implements Main.Subcommand, Callable<Integer> {
                 output.progress("killing node %d with SIGKILL", VICTIM);
                 // Progress is reported between steps. A moment later, requests are under way.
                 kill = CompletableFuture.runAsync(
-                        cluster.node(VICTIM)::kill, CompletableFuture.delayedExecutor(KILL_DELAY_MS, MILLISECONDS));
+                        cluster.node(VICTIM)::kill, NodeFault.after(Duration.ofMillis(KILL_DELAY_MS)));
             } else if (progress.offsetMs() == RESTARTED_AT.toMillis()) {
                 kill.join();
                 output.progress("restarting node %d", VICTIM);

@@ -139,10 +139,11 @@ final class NodeFault {
         return seconds;
     }
 
-    private static Executor after(Duration delay) {
+    /** Runs a task later, on a thread of its own. */
+    static Executor after(Duration delay) {
         return CompletableFuture.delayedExecutor(
                 delay.toMillis(),
                 TimeUnit.MILLISECONDS,
-                task -> Thread.ofPlatform().daemon().start(task));
+                task -> Thread.ofPlatform().name("bench-timer").daemon().start(task));
     }
 }

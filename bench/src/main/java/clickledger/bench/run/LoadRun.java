@@ -5,6 +5,7 @@ import clickledger.bench.check.CheckReport;
 import clickledger.bench.check.Expected;
 import clickledger.bench.traffic.ManualSteps;
 import clickledger.bench.traffic.Sent;
+import clickledger.bench.traffic.Slices;
 import clickledger.bench.traffic.Traffic;
 import clickledger.client.ClickLedgerClient;
 import java.time.Duration;
@@ -147,10 +148,15 @@ public final class LoadRun {
     }
 
     private LoadReport report(Traffic traffic, Sent sent, @Nullable Double sealSeconds, @Nullable CheckReport check) {
-        long clicks = LongStream.range(0, sent.attempts())
-                .parallel()
-                .filter(traffic::isNewClick)
-                .count();
+        long clicks = Slices.map(
+                        sent.attempts(),
+                        Integer.MAX_VALUE,
+                        (from, end) -> LongStream.range(from, end)
+                                .filter(traffic::isNewClick)
+                                .count())
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum();
         return new LoadReport(
                 traffic.seed(),
                 Instant.ofEpochMilli(traffic.startMs()),

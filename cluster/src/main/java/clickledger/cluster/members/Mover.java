@@ -4,6 +4,7 @@ import clickledger.cluster.group.PlaceReplicas;
 import clickledger.cluster.members.Roster.Target;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.TermScope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,29 +31,28 @@ final class Mover {
     private final Map<ShardId, List<Integer>> voters = new HashMap<>();
     private long settledVersion = -1;
     private long recheckAtMs;
-    private long reign;
+    private TermScope term;
 
     Mover(ReplicaContext context, Supplier<Roster> rosters) {
         this.context = context;
         this.rosters = rosters;
+        term = new TermScope(context.loop());
     }
 
     void lead(boolean leading) {
-        reign++;
+        term.end();
         if (leading) {
+            term = new TermScope(context.loop());
             settledVersion = -1;
             voters.clear();
-            round(reign);
+            round(term);
         }
     }
 
-    private void round(long ofReign) {
-        if (ofReign != reign) {
-            return;
-        }
+    private void round(TermScope ofTerm) {
         Roster roster = rosters.get();
         CompletableFuture<?> work = roster.version() == 0 ? CompletableFuture.completedFuture(null) : advance(roster);
-        work.whenComplete((_, _) -> context.loop().schedule(ROUND_MS, () -> round(ofReign)));
+        work.whenComplete((_, _) -> ofTerm.schedule(ROUND_MS, () -> round(ofTerm)));
     }
 
     private CompletableFuture<?> advance(Roster roster) {

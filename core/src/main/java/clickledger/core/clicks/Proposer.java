@@ -9,6 +9,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.TermScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +43,7 @@ final class Proposer {
     private final Outbox outbox;
     private final Consumer<Pending.Verdicts> lookAgain;
     private final Linger linger;
+    private final TermScope term;
     private final ArrayDeque<Pending> queue = new ArrayDeque<>();
 
     /** Apart, so that a burst of verdicts doesn't keep clicks waiting until it is through. */
@@ -49,7 +51,6 @@ final class Proposer {
 
     private final ByteWriter attempts = new ByteWriter(0);
 
-    private boolean stopped;
     private boolean inFlight;
     private boolean tickDue;
     private boolean verdictsFirst;
@@ -69,14 +70,15 @@ final class Proposer {
         this.lookAgain = lookAgain;
         loop = context.loop();
         linger = new Linger(loop.elapsedMs());
-        loop.execute(this::tick);
+        term = new TermScope(loop);
+        term.execute(this::tick);
     }
 
     void add(Pending pending) {
         (pending instanceof Pending.Verdicts ? verdictQueue : queue).add(pending);
         queuedBytes += pending.bytes();
         linger.arrived(loop.elapsedMs(), queuedBytes);
-        if (stopped) {
+        if (term.hasEnded()) {
             stop();
         } else {
             pump();
@@ -85,7 +87,7 @@ final class Proposer {
 
     /** Ends the term. The entry in flight still gets its answers. */
     void stop() {
-        stopped = true;
+        term.end();
         refuseQueued(context.shard() + " has another leader");
     }
 
@@ -94,15 +96,13 @@ final class Proposer {
     }
 
     private void tick() {
-        if (!stopped) {
-            tickDue = true;
-            loop.schedule(TICK_MS, this::tick);
-            pump();
-        }
+        tickDue = true;
+        term.schedule(TICK_MS, this::tick);
+        pump();
     }
 
     private void pump() {
-        if (stopped || inFlight || (queue.isEmpty() && verdictQueue.isEmpty() && !tickDue)) {
+        if (term.hasEnded() || inFlight || (queue.isEmpty() && verdictQueue.isEmpty() && !tickDue)) {
             return;
         }
         long nowMs = loop.elapsedMs();
@@ -110,7 +110,7 @@ final class Proposer {
         if (dueMs > nowMs) {
             if (timerMs <= nowMs || timerMs > dueMs) {
                 timerMs = dueMs;
-                loop.schedule(dueMs - nowMs, this::pump);
+                term.schedule(dueMs - nowMs, this::pump);
             }
             return;
         }

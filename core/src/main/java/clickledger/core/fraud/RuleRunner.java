@@ -17,6 +17,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.TermScope;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ final class RuleRunner {
     private static final int VERDICTS_A_STEP = 5000;
 
     private final Loop loop;
+    private final TermScope term;
     private final RuleTable table;
     private final long id;
     private final ClickLogs logs;
@@ -44,27 +46,23 @@ final class RuleRunner {
     private @Nullable Long checkedThroughMs;
     private @Nullable String problem;
     private long loggedAtMs;
-    private boolean stopped;
 
     private RuleRunner(ReplicaContext context, RuleTable table, long id) {
         this.loop = context.loop();
         this.table = table;
         this.id = id;
-        this.logs = new ClickLogs(context, () -> {
-            if (stopped) {
-                throw new Refusal(Refusal.Code.NOT_LEADER, "the rule is no longer run here");
-            }
-        });
+        term = new TermScope(loop);
+        logs = new ClickLogs(context, term::requireOpen);
     }
 
     static RuleRunner start(ReplicaContext context, RuleTable table, long id) {
         RuleRunner runner = new RuleRunner(context, table, id);
-        context.loop().execute(runner::run);
+        runner.term.execute(runner::run);
         return runner;
     }
 
     void stop() {
-        stopped = true;
+        term.end();
     }
 
     Rule describe(Rule logged) {
@@ -78,9 +76,7 @@ final class RuleRunner {
     }
 
     private void run() {
-        if (stopped) {
-            return;
-        }
+
         Stored stored = table.stored(id);
         sendOutbox(stored)
                 .thenCompose(_ -> stored.rule().isVoiding() ? findMore(stored) : retract(stored))
@@ -89,7 +85,7 @@ final class RuleRunner {
                     if (failure != null) {
                         sweep = null;
                     }
-                    loop.schedule(failure == null ? pauseMs : RETRY_MS, this::run);
+                    term.schedule(failure == null ? pauseMs : RETRY_MS, this::run);
                 });
     }
 

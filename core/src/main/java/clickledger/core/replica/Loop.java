@@ -3,6 +3,7 @@ package clickledger.core.replica;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 
 /**
  * Runs one replica's tasks one at a time, so that its logic needs no locks. A task that throws stops the replica,
@@ -22,13 +23,21 @@ public interface Loop extends Executor {
 
     /** Stops the replica if the future fails. Without this, a failure in a future's last stage would go unseen. */
     default void orStop(CompletableFuture<?> work) {
-        work.whenComplete((_, failure) -> {
+        whenDone(work, (_, failure) -> {
             if (failure != null) {
-                Throwable cause = Refusal.unwrap(failure);
-                execute(() -> {
-                    throw cause instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(cause);
-                });
+                stopFor(Refusal.unwrap(failure));
             }
+        });
+    }
+
+    /** Ends a chain of futures with a callback that deals with either outcome. If that throws, the replica stops. */
+    default <T> void whenDone(CompletableFuture<T> work, BiConsumer<? super T, ? super Throwable> callback) {
+        Futures.whenDone(work, callback, this::stopFor);
+    }
+
+    private void stopFor(Throwable cause) {
+        execute(() -> {
+            throw cause instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(cause);
         });
     }
 }

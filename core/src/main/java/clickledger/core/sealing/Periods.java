@@ -81,7 +81,7 @@ public final class Periods implements Concern {
                 ? new Sealer(control, clock, gaps, firstUnsealed(), seals.isEmpty() ? null : seals.getLast())
                 : null;
         if (sealer != null) {
-            control.replica().loop().execute(sealer::start);
+            sealer.start();
         }
     }
 

@@ -16,6 +16,7 @@ import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.TermScope;
 import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.time.ClusterClock;
 import java.util.Comparator;
@@ -42,13 +43,13 @@ final class Sealer {
     private final GapKeeper gaps;
     private final int period;
     private final @Nullable Seal previous;
+    private final TermScope term;
     private final Waits waits;
     private final List<ShardId> ledgers;
     private final List<Recounter> recounters;
     private final Adjuster adjuster;
     private final LedgerPairs pairs;
     private boolean prepared;
-    private boolean stopped;
 
     Sealer(ControlContext control, ClusterClock clock, GapKeeper gaps, int period, @Nullable Seal previous) {
         this.gaps = gaps;
@@ -57,7 +58,8 @@ final class Sealer {
         this.clock = clock;
         this.period = period;
         this.previous = previous;
-        this.waits = new Waits(context.loop());
+        this.term = new TermScope(context.loop());
+        this.waits = new Waits(term);
         this.ledgers = context.spec().shards(ShardId.Kind.LEDGER);
         this.recounters = context.spec().shards(ShardId.Kind.CLICK).stream()
                 .map(shard -> new Recounter(context, shard, period, null))
@@ -66,11 +68,12 @@ final class Sealer {
         this.adjuster = new Adjuster(context, period, waits, recounters);
     }
 
-    /** The clock only says when to begin asking. Each shard's own log decides what lies before the cut. */
     void start() {
-        if (stopped) {
-            return;
-        }
+        term.execute(this::awaitCut);
+    }
+
+    /** The clock only says when to begin asking. Each shard's own log decides what lies before the cut. */
+    private void awaitCut() {
         BillingCalendar calendar = context.spec().calendar();
         long leftMs = calendar.cutMs(period) - clock.nowMs().orElse(0);
         if (leftMs <= 0 && gaps.hindrance().isEmpty()) {
@@ -81,12 +84,11 @@ final class Sealer {
             prepared = true;
             recounters.forEach(Recounter::prepare);
         }
-        context.loop().schedule(CLOCK_POLL_MS, this::start);
+        term.schedule(CLOCK_POLL_MS, this::awaitCut);
     }
 
     void stop() {
-        stopped = true;
-        waits.stop();
+        term.end();
     }
 
     List<String> waitingFor() {

@@ -1,7 +1,7 @@
 package clickledger.core.sealing;
 
-import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.TermScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -14,15 +14,14 @@ final class Waits {
     private static final long FIRST_RETRY_MS = 20;
     private static final long LAST_RETRY_MS = 1000;
 
-    private final Loop loop;
+    private final TermScope term;
     private final SortedMap<String, String> problems = new TreeMap<>();
-    private boolean stopped;
 
-    Waits(Loop loop) {
-        this.loop = loop;
+    Waits(TermScope term) {
+        this.term = term;
     }
 
-    /** Repeats a step until it succeeds. The future never fails; after {@link #stop} it never completes. */
+    /** Repeats a step until it succeeds. The future never fails; once the term has ended it never completes. */
     <T> CompletableFuture<T> until(String what, Supplier<CompletableFuture<T>> step) {
         CompletableFuture<T> done = new CompletableFuture<>();
         problems.put(what, "");
@@ -36,20 +35,16 @@ final class Waits {
         return lines;
     }
 
-    void stop() {
-        stopped = true;
-    }
-
     private <T> void attempt(
             String what, Supplier<CompletableFuture<T>> step, CompletableFuture<T> done, long retryMs) {
-        if (stopped) {
+        if (term.hasEnded()) {
             return;
         }
         CompletableFuture.completedFuture(what).thenCompose(_ -> step.get()).whenComplete((result, failure) -> {
             if (failure != null) {
                 problems.put(what, String.valueOf(Refusal.of(failure).getMessage()));
-                loop.schedule(retryMs, () -> attempt(what, step, done, Math.min(2 * retryMs, LAST_RETRY_MS)));
-            } else if (!stopped) {
+                term.schedule(retryMs, () -> attempt(what, step, done, Math.min(2 * retryMs, LAST_RETRY_MS)));
+            } else if (!term.hasEnded()) {
                 problems.remove(what);
                 done.complete(result);
             }

@@ -2,13 +2,13 @@ package clickledger.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.core.io.FormatException;
 import clickledger.core.io.Wire;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /**
  * Turns a position in a list into an opaque {@code next_cursor}. A checksum over the position and its type catches a
@@ -36,7 +36,7 @@ public final class Cursors {
             if (ByteBuffer.wrap(cursor).getInt() == checksum(type, content)) {
                 return Values.required("cursor", Wire.unpack(content, type));
             }
-        } catch (IllegalArgumentException | JacksonException e) {
+        } catch (IllegalArgumentException | FormatException e) {
             throw foreign();
         }
         throw foreign();

@@ -17,6 +17,7 @@ import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Router;
 import clickledger.cluster.node.Replication;
+import clickledger.core.io.FormatCatalog;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.server.admin.auth.TokenCache;
@@ -90,6 +91,8 @@ public final class Node implements AutoCloseable {
         PeerTransport transport = own(new PeerTransport(
                 config.nodeId(), config.spec().clusterId(), directory, Certificates.forPeers(config), machine));
 
+        // Finding the formats takes a moment, which would otherwise stall the first connection.
+        LOG.debug("{} formats are known", FormatCatalog.all().size());
         transport.listen(config.listenAddress(Setting.PEER_LISTEN));
 
         Replication replication = Replication.start(

@@ -1,18 +1,18 @@
 package clickledger.storage.verdicts;
 
 import clickledger.core.io.FileStore;
+import clickledger.core.io.MergeHeap;
+import clickledger.core.io.MergeTiers;
 import com.dynatrace.hash4j.hashing.Hasher64;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Four runs of equal rank that become one, in which each id's newest value wins. Groups are aligned on their
- * generation numbers, so every replica makes the same files, whenever it merges.
- */
+/** Runs that become one, in which each id's newest value wins. */
 record RunMerge(List<VerdictRun> inputs) {
-    private static final int FAN_IN = 4;
+    private static final MergeTiers<VerdictRun> TIERS = new MergeTiers<>(
+            run -> run.info().span().first(), run -> run.info().span().generations());
 
     /** Bounds the directory that a merge holds in memory, and the time that it takes. */
     private static final long MAX_ITEMS = 16 << 20;
@@ -22,18 +22,12 @@ record RunMerge(List<VerdictRun> inputs) {
 
     /** The newest group that can merge, of runs that are listed oldest first. */
     static @Nullable RunMerge plan(List<VerdictRun> runs) {
-        for (int from = runs.size() - FAN_IN; from >= 0; from--) {
-            RunMerge merge = new RunMerge(List.copyOf(runs.subList(from, from + FAN_IN)));
-            RunInfo.Span span = merge.span();
-            if (span.first() % span.generations() == 0
-                    && merge.inputs.stream()
-                            .allMatch(run -> run.info().span().generations() * FAN_IN == span.generations())
-                    && merge.items() <= MAX_ITEMS
-                    && span.newestMs() - span.oldestMs() <= MAX_SPAN_MS) {
-                return merge;
-            }
-        }
-        return null;
+        return TIERS.groups(runs).reversed().stream()
+                .map(RunMerge::new)
+                .filter(merge -> merge.items() <= MAX_ITEMS
+                        && merge.span().newestMs() - merge.span().oldestMs() <= MAX_SPAN_MS)
+                .findFirst()
+                .orElse(null);
     }
 
     RunInfo.Span span() {
@@ -50,50 +44,51 @@ record RunMerge(List<VerdictRun> inputs) {
         return inputs.stream().mapToLong(run -> run.info().items()).sum();
     }
 
-    private static final class Merged implements Iterator<Item> {
-        private final List<Iterator<Item>> sources;
-        private final @Nullable Item[] heads;
+    /** A run's scan, on its item. Of equal ids, that of the newest run comes first. */
+    private static final class Source {
+        static final Comparator<Source> ORDER = Comparator.<Source, Item>comparing(source -> source.item, Item.ORDER)
+                .thenComparingInt(source -> source.age);
 
-        Merged(List<Iterator<Item>> sources) {
-            this.sources = sources;
-            heads = new Item[sources.size()];
-            for (int i = 0; i < heads.length; i++) {
-                advance(i);
+        final Iterator<Item> rest;
+        final int age;
+        Item item;
+
+        Source(Iterator<Item> items, int age) {
+            this.rest = items;
+            this.age = age;
+            item = items.next();
+        }
+
+        boolean advance() {
+            boolean more = rest.hasNext();
+            item = more ? rest.next() : item;
+            return more;
+        }
+    }
+
+    private static final class Merged implements Iterator<Item> {
+        private final MergeHeap<Source> heap = new MergeHeap<>(Source.ORDER);
+
+        Merged(List<Iterator<Item>> oldestFirst) {
+            for (int i = 0; i < oldestFirst.size(); i++) {
+                if (oldestFirst.get(i).hasNext()) {
+                    heap.add(new Source(oldestFirst.get(i), oldestFirst.size() - i));
+                }
             }
         }
 
         @Override
         public boolean hasNext() {
-            for (Item head : heads) {
-                if (head != null) {
-                    return true;
-                }
-            }
-            return false;
+            return !heap.isEmpty();
         }
 
         @Override
         public Item next() {
-            Item least = null;
-            for (Item head : heads) {
-                if (head != null && (least == null || Item.ORDER.compare(head, least) <= 0)) {
-                    least = head;
-                }
+            Item newest = heap.first().item;
+            while (!heap.isEmpty() && Item.ORDER.compare(heap.first().item, newest) == 0) {
+                heap.firstMoved(heap.first().advance());
             }
-            if (least == null) {
-                throw new NoSuchElementException();
-            }
-            for (int i = 0; i < heads.length; i++) {
-                Item head = heads[i];
-                if (head != null && Item.ORDER.compare(head, least) == 0) {
-                    advance(i);
-                }
-            }
-            return least;
-        }
-
-        private void advance(int source) {
-            heads[source] = sources.get(source).hasNext() ? sources.get(source).next() : null;
+            return newest;
         }
     }
 }

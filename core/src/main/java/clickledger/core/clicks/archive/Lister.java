@@ -2,6 +2,7 @@ package clickledger.core.clicks.archive;
 
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.TermScope;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,24 +28,25 @@ final class Lister {
 
     private final ReplicaContext context;
     private final Catalog catalog;
+    private final TermScope term;
     private final Function<Listing, CompletableFuture<?>> propose;
     private final TreeMap<Long, ArchivedSegment> onMajority = new TreeMap<>();
     private long nextToStart;
     private boolean proposing;
-    private boolean stopped;
 
     Lister(ReplicaContext context, Catalog catalog, Function<Listing, CompletableFuture<?>> propose) {
         this.context = context;
         this.catalog = catalog;
         this.propose = propose;
+        term = new TermScope(context.loop());
     }
 
     void stop() {
-        stopped = true;
+        term.end();
     }
 
     void advance() {
-        if (stopped) {
+        if (term.hasEnded()) {
             return;
         }
         nextToStart = Math.max(nextToStart, catalog.listedCount());
@@ -58,7 +60,7 @@ final class Lister {
     }
 
     private void replicate(long number, int tries) {
-        if (stopped || number < catalog.listedCount()) {
+        if (number < catalog.listedCount()) {
             return;
         }
         int writer = writer(tries);
@@ -76,7 +78,7 @@ final class Lister {
                     if ((tries + 1) % TRIES_PER_WARNING == 0) {
                         LOG.warn("{} can't archive segment {}: {}", context.shard(), number, failure.toString());
                     }
-                    context.loop().schedule(RETRY_MS, () -> replicate(number, tries + 1));
+                    term.schedule(RETRY_MS, () -> replicate(number, tries + 1));
                 });
     }
 
@@ -137,7 +139,7 @@ final class Lister {
         }
         proposing = true;
         propose.apply(new Listing(ready))
-                .whenComplete((_, failure) -> context.loop().schedule(failure == null ? 0 : RETRY_MS, () -> {
+                .whenComplete((_, failure) -> term.schedule(failure == null ? 0 : RETRY_MS, () -> {
                     proposing = false;
                     advance();
                 }));

@@ -8,6 +8,7 @@ import clickledger.core.ledger.shard.LedgerCommand.Gather;
 import clickledger.core.ledger.shard.LedgerCommand.SourcedBatch;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.TermScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ final class BatchIntake {
     private static final int BATCH_OVERHEAD_BYTES = 128;
 
     private final ReplicaContext context;
+    private final TermScope term;
     private final Positions positions;
     private final PublishPace pace;
     private final LedgerWriter writer;
@@ -43,7 +45,7 @@ final class BatchIntake {
     private long waitingBytes;
     private boolean inFlight;
     private boolean lingering;
-    private boolean stopped;
+
     private long proposals;
 
     private record Delivery(DeliverBatches request, long arrivedMs, CompletableFuture<Applied> answer) {
@@ -56,6 +58,7 @@ final class BatchIntake {
 
     BatchIntake(ReplicaContext context, Positions positions, PublishPace pace, LedgerWriter writer) {
         this.context = context;
+        term = new TermScope(context.loop());
         this.positions = positions;
         this.pace = pace;
         this.writer = writer;
@@ -85,7 +88,7 @@ final class BatchIntake {
     }
 
     void stop() {
-        stopped = true;
+        term.end();
         Refusal refusal = new Refusal(Refusal.Code.NOT_LEADER, context.shard() + " has changed its leader");
         waiting.forEach(delivery -> delivery.answer().completeExceptionally(refusal));
         waiting.clear();
@@ -105,7 +108,7 @@ final class BatchIntake {
     }
 
     private void proposeIfReady() {
-        if (stopped || inFlight || waiting.isEmpty()) {
+        if (term.hasEnded() || inFlight || waiting.isEmpty()) {
             return;
         }
         long lingerMs = context.spec().manualClock() ? MANUAL_CLOCK_LINGER_MS : LINGER_MS;
@@ -124,7 +127,7 @@ final class BatchIntake {
     private void linger(long delayMs) {
         if (!lingering) {
             lingering = true;
-            context.loop().schedule(delayMs, () -> {
+            term.schedule(delayMs, () -> {
                 lingering = false;
                 proposeIfReady();
             });
@@ -134,10 +137,7 @@ final class BatchIntake {
     private void watchSilence() {
         long seen = proposals;
         boolean roundWasOpen = pace.pauseMs(context.loop().elapsedMs()) == 0;
-        context.loop().schedule(SILENCE_MS, () -> {
-            if (stopped) {
-                return;
-            }
+        term.schedule(SILENCE_MS, () -> {
             boolean silent = proposals == seen && !inFlight && waiting.isEmpty();
             if (silent && roundWasOpen && positions.hasUnpublishedBatches()) {
                 propose();

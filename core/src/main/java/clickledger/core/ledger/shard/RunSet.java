@@ -1,6 +1,7 @@
 package clickledger.core.ledger.shard;
 
 import clickledger.core.io.FileRef;
+import clickledger.core.io.MergeTiers;
 import clickledger.core.ledger.read.View;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
@@ -16,12 +17,9 @@ import java.util.stream.Stream;
 
 /**
  * Holds a replica's runs: it writes the newest to disk, merges files, and deletes those that nothing needs.
- *
- * <p>Flushes are numbered, and four files merge when they cover an aligned range of those numbers, like a carry in base
- * 4. So every replica comes to the same files, however fast it merges.
  */
 final class RunSet {
-    private static final int FAN_IN = 4;
+    private static final MergeTiers<Filed> TIERS = new MergeTiers<>(Filed::firstFlush, Filed::flushes);
 
     private final ReplicaContext context;
     private final RunStore store;
@@ -115,19 +113,15 @@ final class RunSet {
     }
 
     void startMerges() {
-        for (int first = 0; first + FAN_IN <= filed.size(); first++) {
-            List<Filed> group = filed.subList(first, first + FAN_IN);
-            if (isMergeable(group) && !merging.contains(group.getFirst())) {
-                context.loop().orStop(merge(List.copyOf(group)));
+        for (List<Filed> group : TIERS.groups(filed)) {
+            if (isWithinLimits(group) && !merging.contains(group.getFirst())) {
+                context.loop().orStop(merge(group));
             }
         }
     }
 
-    private boolean isMergeable(List<Filed> group) {
-        long flushes = group.getFirst().flushes();
-        return group.getFirst().firstFlush() % (flushes * FAN_IN) == 0
-                && group.stream().allMatch(member -> member.flushes() == flushes)
-                && group.stream()
+    private boolean isWithinLimits(List<Filed> group) {
+        return group.stream()
                                 .mapToLong(member -> member.run().summary().entries())
                                 .sum()
                         <= limits.runEntries()
@@ -144,8 +138,8 @@ final class RunSet {
         return write(runs).thenAccept(run -> {
             merging.remove(first);
             int at = filed.indexOf(first);
-            filed.subList(at, at + FAN_IN).clear();
-            filed.add(at, new Filed(run, first.firstFlush(), first.flushes() * FAN_IN));
+            filed.subList(at, at + group.size()).clear();
+            filed.add(at, new Filed(run, first.firstFlush(), first.flushes() * group.size()));
             runs.forEach(input -> replaced.add(input.file()));
             show(view().watermarkMs());
             startMerges();

@@ -1,8 +1,8 @@
 package clickledger.core.ledger.store;
 
+import clickledger.core.io.MergeHeap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ public final class AdCursor {
     private static final int BUFFERED_ADS = 100_000;
 
     private final List<Stretch> stretches = new ArrayList<>();
-    private final PriorityQueue<Stretch> next = new PriorityQueue<>();
+    private final MergeHeap<Stretch> next = new MergeHeap<>(Stretch::compareTo);
     private final Row sum = new Row();
     private int part;
 
@@ -112,14 +112,11 @@ public final class AdCursor {
             return false;
         }
         sum.clear();
-        sum.adId = next.element().ad().adId;
-        part = next.element().part;
-        while (!next.isEmpty() && next.element().ad().adId == sum.adId && next.element().part == part) {
-            Stretch stretch = next.remove();
-            sum.add(stretch.ad());
-            if (stretch.advance()) {
-                next.add(stretch);
-            }
+        sum.adId = next.first().ad().adId;
+        part = next.first().part;
+        while (!next.isEmpty() && next.first().ad().adId == sum.adId && next.first().part == part) {
+            sum.add(next.first().ad());
+            next.firstMoved(next.first().advance());
         }
         return true;
     }

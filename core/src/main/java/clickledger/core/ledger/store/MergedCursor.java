@@ -1,23 +1,22 @@
 package clickledger.core.ledger.store;
 
+import clickledger.core.io.MergeHeap;
 import java.util.List;
 
 /** The entries of several runs as one sequence, each window's in revision order. */
 public final class MergedCursor implements RowCursor {
-    /** A binary heap of the cursors that are on a row. */
-    private final RowCursor[] heap;
-
-    private int size;
+    private final List<RowCursor> unstarted;
+    private final MergeHeap<RowCursor> heap = new MergeHeap<>(MergedCursor::compare);
     private boolean started;
 
-    private MergedCursor(RowCursor[] cursors) {
-        heap = cursors;
+    private MergedCursor(List<RowCursor> cursors) {
+        unstarted = cursors;
     }
 
     public static RowCursor over(List<Run> runs) {
         return runs.size() == 1
                 ? runs.getFirst().entries()
-                : new MergedCursor(runs.stream().map(Run::entries).toArray(RowCursor[]::new));
+                : new MergedCursor(runs.stream().map(Run::entries).toList());
     }
 
     @Override
@@ -25,62 +24,36 @@ public final class MergedCursor implements RowCursor {
         if (!started) {
             return seek(0, 0, 0, 0);
         }
-        if (size > 0) {
-            reorder(heap[0].next());
+        if (!heap.isEmpty()) {
+            heap.firstMoved(heap.first().next());
         }
-        return size > 0;
+        return !heap.isEmpty();
     }
 
     @Override
     public boolean seek(long advertiserId, int hour, long adId, int minute) {
         if (!started) {
             started = true;
-            for (RowCursor cursor : heap) {
+            for (RowCursor cursor : unstarted) {
                 if (cursor.seek(advertiserId, hour, adId, minute)) {
-                    heap[size++] = cursor;
+                    heap.add(cursor);
                 }
             }
-            for (int at = size / 2 - 1; at >= 0; at--) {
-                sink(at);
-            }
         }
-        while (size > 0 && row().compareKey(advertiserId, hour, adId, minute) < 0) {
-            reorder(heap[0].seek(advertiserId, hour, adId, minute));
+        while (!heap.isEmpty() && row().compareKey(advertiserId, hour, adId, minute) < 0) {
+            heap.firstMoved(heap.first().seek(advertiserId, hour, adId, minute));
         }
-        return size > 0;
+        return !heap.isEmpty();
     }
 
     @Override
     public Row row() {
-        return heap[0].row();
-    }
-
-    private void reorder(boolean firstHasRow) {
-        if (!firstHasRow) {
-            heap[0] = heap[--size];
-        }
-        sink(0);
-    }
-
-    private void sink(int from) {
-        int at = from;
-        RowCursor sinking = heap[at];
-        for (int child = 2 * at + 1; child < size; child = 2 * at + 1) {
-            if (child + 1 < size && before(heap[child + 1].row(), heap[child].row())) {
-                child++;
-            }
-            if (!before(heap[child].row(), sinking.row())) {
-                break;
-            }
-            heap[at] = heap[child];
-            at = child;
-        }
-        heap[at] = sinking;
+        return heap.first().row();
     }
 
     /** No publish is in two runs, so there are no ties. */
-    private static boolean before(Row one, Row other) {
-        int order = one.compareKey(other);
-        return order < 0 || (order == 0 && one.publish < other.publish);
+    private static int compare(RowCursor one, RowCursor other) {
+        int order = one.row().compareKey(other.row());
+        return order != 0 ? order : Long.compare(one.row().publish, other.row().publish);
     }
 }
