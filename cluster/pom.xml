@@ -25,6 +25,12 @@
       <artifactId>netty-handler</artifactId>
     </dependency>
     <dependency>
+      <groupId>clickledger</groupId>
+      <artifactId>clickledger-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
       <version>4.3.0</version>

@@ -134,7 +134,9 @@ What the model didn't decide:
   that peer is away. Stored over it, what the old copy had promised since would be forgotten.
 - **A log that was set aside can return.** Treating an I/O error as damage ends the endless restarts on a bad sector, but a storage
   network that fails for a moment would then cost every node its vote. So a newcomer that no leader takes in rereads its
-  predecessor, after 2 s and then ever more rarely. Both logs are sound members, so preferring either is safe.
+  predecessor, after 2 s and then ever more rarely. Both logs are sound members, so preferring either is safe. My first version
+  trusted that second reading, and a log that failed again was set aside and taken back for ever. Real reads that were made to fail by
+  their path showed it; the simulated bad sector had followed the file.
 
 ### Founding
 

@@ -47,24 +47,28 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
      * @param newIncarnation for the case that there is none
      */
     RecoveredLog open(Base checkpoint, long newIncarnation) throws IOException {
-        RecoveredLog log = believeOrRetire(checkpoint);
+        RecoveredLog log = believeOrRetire(checkpoint, nextRetiredPath());
         Optional<String> voter = log != null && log.namesSelf() ? Optional.empty() : findRetiredVoter(checkpoint);
         if (voter.isPresent()) {
             if (log != null) {
                 data.rename(current().path(), nextRetiredPath());
             }
             data.rename(voter.get(), current().path());
-            log = current().recover(checkpoint);
-            LOG.info("{} takes its vote back: the log of {} is sound after all", shard, log.self());
-        } else if (log == null) {
+            // A disk that fails now and then gets one more chance, and then a newcomer.
+            log = believeOrRetire(checkpoint, voter.get());
+            if (log != null) {
+                LOG.info("{} takes its vote back: the log of {} is sound after all", shard, log.self());
+            }
+        }
+        List<Integer> retired = retiredNumbers();
+        for (int i = 1; i <= retired.size() - MAX_RETIRED; i++) {
+            // The first was the last to serve. The others never did.
+            data.delete(retiredPath(retired.get(i)));
+        }
+        if (log == null) {
             LOG.info("{} has no log to go on with, and joins as a newcomer", shard);
             current().create(new MemberId(node, newIncarnation), Base.EMPTY);
             log = current().recover(checkpoint);
-        }
-        // It may have been read a second time.
-        Optional<String> objection = objection(log);
-        if (objection.isPresent()) {
-            throw new IOException(objection.get());
         }
         log.sync();
         mark(log.self(), log.runs().mark());
@@ -115,7 +119,7 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
         marks.sync();
     }
 
-    private @Nullable RecoveredLog believeOrRetire(Base checkpoint) throws IOException {
+    private @Nullable RecoveredLog believeOrRetire(Base checkpoint, String path) throws IOException {
         String problem;
         try {
             if (!current().exists()) {
@@ -132,12 +136,6 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
             problem = String.valueOf(e.getMessage());
         }
         marks.sync();
-        List<Integer> retired = retiredNumbers();
-        if (retired.size() >= MAX_RETIRED) {
-            // The first was the last to serve. The others never did.
-            data.delete(retiredPath(retired.get(1)));
-        }
-        String path = nextRetiredPath();
         data.rename(current().path(), path);
         LOG.warn("{} gives up its vote, and keeps its log in {}: {}", shard, data.describe(path), problem);
         return null;

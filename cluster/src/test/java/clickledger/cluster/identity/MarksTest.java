@@ -207,6 +207,17 @@ class MarksTest {
     }
 
     @Test
+    void aLogThatIsReadableOnlyOnceItIsSetAsideEndsInANewIncarnationToo() {
+        b.data.makeUnreadable(b.data.randomFile(SEGMENTS).orElseThrow());
+        b.data.onStep(_ -> {
+            b.data.mendSectors();
+            b.data.paths(SEGMENTS).forEach(b.data::makeUnreadable);
+        });
+
+        assertThat(b.restart()).isNotEqualTo(voter);
+    }
+
+    @Test
     void aFullDiskOrAPassingErrorCostsNoIncarnation() {
         b.data.setFull(true);
         b.config.setFull(true);

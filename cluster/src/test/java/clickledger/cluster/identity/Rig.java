@@ -9,7 +9,7 @@ import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Machine;
-import clickledger.cluster.machine.ManualLoop;
+import clickledger.cluster.machine.ManualNodeLoop;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.ReplicaLoop;
 import clickledger.cluster.machine.SimulatedDisk;
@@ -236,7 +236,7 @@ public final class Rig {
     /** One life of a node. A message takes a millisecond. */
     private final class Life implements Machine, Transport {
         private final Node node;
-        private final ManualLoop loop = new ManualLoop();
+        private final ManualNodeLoop loop = new ManualNodeLoop();
         private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new HashMap<>();
 
         Life(Node node) {

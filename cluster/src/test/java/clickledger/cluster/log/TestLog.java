@@ -1,7 +1,7 @@
 package clickledger.cluster.log;
 
 import clickledger.cluster.machine.Disk;
-import clickledger.cluster.machine.ManualLoop;
+import clickledger.cluster.machine.ManualNodeLoop;
 import clickledger.raft.Base;
 import clickledger.raft.Entry;
 import clickledger.raft.MemberId;
@@ -18,7 +18,7 @@ final class TestLog implements PhysicalLog.Witnesses {
     static final MemberId OTHER = new MemberId(2, 0x22);
     static final Base FOUNDING = Base.founding(List.of(SELF, OTHER));
 
-    final ManualLoop loop = new ManualLoop();
+    final ManualNodeLoop loop = new ManualNodeLoop();
     final PhysicalLog log;
     final Stored stored;
     Mark mark = Mark.NONE;

@@ -2,15 +2,14 @@ package clickledger.cluster.machine;
 
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Refusal;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.zip.CRC32C;
 
 /** A folder of a {@link SimulatedDisk}. An unfinished file is nowhere on the disk, so it vanishes with a crash. */
 final class SimulatedStore implements Disk.Store {
@@ -25,26 +24,24 @@ final class SimulatedStore implements Disk.Store {
 
     @Override
     public Sink create(String name) {
+        MemoryFileStore drafts = new MemoryFileStore();
+        Sink draft = drafts.create(name);
         return new Sink() {
-            private final ByteArrayOutputStream content = new ByteArrayOutputStream();
-
             @Override
             public void write(byte[] bytes, int offset, int length) {
-                content.write(bytes, offset, length);
+                draft.write(bytes, offset, length);
             }
 
             @Override
             public FileRef finish() {
-                byte[] bytes = content.toByteArray();
+                FileRef file = draft.finish();
                 try {
-                    disk.replace(path(name), bytes);
+                    disk.replace(path(name), drafts.bytes(name));
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
                 deleted.remove(name);
-                CRC32C crc = new CRC32C();
-                crc.update(bytes);
-                return new FileRef(name, bytes.length, (int) crc.getValue());
+                return file;
             }
 
             @Override

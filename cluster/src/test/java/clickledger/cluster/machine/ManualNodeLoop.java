@@ -1,33 +1,27 @@
 package clickledger.cluster.machine;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
+import clickledger.testkit.ManualLoop;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A loop that a test turns by hand, in a time of its own. Work that waits for a disk takes a millisecond. */
-public final class ManualLoop implements NodeLoop {
-    private record Task(long dueMs, long number, Runnable work) {}
-
-    private final PriorityQueue<Task> tasks =
-            new PriorityQueue<>(Comparator.comparingLong(Task::dueMs).thenComparingLong(Task::number));
-    private long nowMs;
-    private long scheduled;
+public final class ManualNodeLoop implements NodeLoop {
+    private final ManualLoop loop = new ManualLoop();
 
     @Override
     public void execute(Runnable task) {
-        schedule(0, task);
+        loop.execute(task);
     }
 
     @Override
     public void schedule(long delayMs, Runnable task) {
-        tasks.add(new Task(nowMs + delayMs, scheduled++, task));
+        loop.schedule(delayMs, task);
     }
 
     @Override
     public long elapsedMs() {
-        return nowMs;
+        return loop.elapsedMs();
     }
 
     /** An error, such as a power cut, comes out of the call that turns the loop. */
@@ -46,13 +40,7 @@ public final class ManualLoop implements NodeLoop {
     }
 
     public void runFor(long durationMs) {
-        long endMs = nowMs + durationMs;
-        while (!tasks.isEmpty() && tasks.peek().dueMs() <= endMs) {
-            Task next = tasks.remove();
-            nowMs = next.dueMs();
-            next.work().run();
-        }
-        nowMs = endMs;
+        loop.run(durationMs);
     }
 
     public void runUntil(BooleanSupplier condition) {
