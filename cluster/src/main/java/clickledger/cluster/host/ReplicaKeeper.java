@@ -7,6 +7,7 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.OutvotedException;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
@@ -177,7 +178,9 @@ final class ReplicaKeeper {
                         return closeMember()
                                 .thenCompose(_ -> rest(member.failure().join(), startMs));
                     }
-                    return ending instanceof Ending.Failed(Throwable cause) ? rest(cause, startMs) : Steps.done();
+                    return ending instanceof Ending.Failed(Throwable cause)
+                            ? disownIfOutvoted(cause).thenCompose(_ -> rest(cause, startMs))
+                            : Steps.done();
                 });
     }
 
@@ -237,6 +240,21 @@ final class ReplicaKeeper {
             run = null;
             return current.close();
         });
+    }
+
+    /** If this fails, the replica starts as it was, and finds again that it is outvoted. */
+    private CompletableFuture<Done> disownIfOutvoted(Throwable failure) {
+        if (!(Refusal.unwrap(failure) instanceof OutvotedException)) {
+            return Steps.done();
+        }
+        return loop.blocking(() -> {
+                    folder.beginCopy();
+                    return Done.DONE;
+                })
+                .exceptionally(trouble -> {
+                    LOG.warn("{}: cannot give up its checkpoint: {}", shard, trouble.toString());
+                    return Done.DONE;
+                });
     }
 
     private CompletableFuture<Done> rest(Throwable failure, long startMs) {

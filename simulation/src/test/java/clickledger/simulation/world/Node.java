@@ -39,6 +39,7 @@ public final class Node {
     private Program program;
     private Predicate<String> crashesAt;
     private boolean diskLow;
+    private boolean miscounted;
     private boolean diskSlow;
     private boolean badDisk;
     private double faltering;
@@ -272,5 +273,14 @@ public final class Node {
             crash();
             throw new Crash();
         }
+    }
+
+    /** Tells the world that a test has planted a wrong value here, so that a replica may be outvoted. */
+    public void noteMiscount() {
+        miscounted = true;
+    }
+
+    boolean hasMiscounted() {
+        return miscounted;
     }
 }

@@ -65,7 +65,12 @@ public final class PackedRunStore implements RunStore {
         if (runs.size() == 1) {
             return ((PackedRun) runs.getFirst()).copyTo(files, name);
         }
-        return withRightRollUps(write(files, name, runs, rollUps), sums -> write(files, name, runs, sums));
+        PackedRun merged = withRightRollUps(write(files, name, runs, rollUps), sums -> write(files, name, runs, sums));
+        // No recount looks at a sealed period again. The replica restarts from the runs that it has, and merges anew.
+        if (merged.fingerprint() != runs.stream().mapToLong(Run::fingerprint).sum()) {
+            throw new IllegalStateException("merging into " + name + " changed an entry");
+        }
+        return merged;
     }
 
     /** A second try mends a passing fault, and gives the bytes that other replicas have. After a bug, reads do without. */

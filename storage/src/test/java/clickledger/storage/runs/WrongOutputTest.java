@@ -3,6 +3,7 @@ package clickledger.storage.runs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.DeltaBatch;
@@ -10,10 +11,12 @@ import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.Page;
+import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.ledger.store.Statement.Account;
@@ -24,6 +27,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +103,34 @@ class WrongOutputTest {
             sendClicks(NOON_MS + publish);
             assertThat(dashboardClicks()).isEqualTo((long) publish * ADS);
         }
+    }
+
+    @Test
+    void aMergeThatChangesAnEntryIsRefused() {
+        RunStore sound = new PackedRunStore(new MemoryFileStore());
+        List<Run> runs = LongStream.of(1, 2)
+                .mapToObj(publish -> {
+                    RunStore.Packer packer = sound.pack();
+                    Row entry = new Row();
+                    entry.publish = publish;
+                    entry.entries = 1;
+                    for (int ad = 1; ad <= 3; ad++) {
+                        entry.setWindow(17, ad, MINUTE);
+                        packer.add(entry);
+                    }
+                    return packer.finish(new Publish(publish, 0, 0, List.of(), List.of(), 0, List.of()));
+                })
+                .toList();
+        // The row is its cursor's own, and the next is decoded from it.
+        RunStore faulty = new PackedRunStore(new MemoryFileStore(), file -> new RollUps(file) {
+            @Override
+            void add(Row entry) {
+                entry.period ^= 2;
+            }
+        });
+
+        assertThat(sound.merge(runs).summary().entries()).isEqualTo(6);
+        assertThatThrownBy(() -> faulty.merge(runs)).hasMessageContaining("changed an entry");
     }
 
     /** While there are faults left, the writer gets what {@code fault} makes of a line or an account, or nothing for null. */

@@ -4,6 +4,7 @@ import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
@@ -13,14 +14,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes one draft into entries, chain links and a run. It runs off the loop. */
 public final class Publisher {
+    private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
+
     private final Draft draft;
     private final Map<Integer, Chain> chains;
     private final RunStore.Packer packer;
     private final Int2ObjectSortedMap<Chain.Extension> extensions = new Int2ObjectAVLTreeMap<>();
     private Chain.@Nullable Extension latest;
+    private long hashedFingerprint;
 
     /**
      * A finished publish.
@@ -47,7 +53,19 @@ public final class Publisher {
                 .map(publisher::entryOf)
                 .sorted(Row::compareKey)
                 .forEach(publisher::add);
-        return publisher.finish();
+        Result result = publisher.finish();
+        if (result.run().fingerprint() == publisher.hashedFingerprint) {
+            return result;
+        }
+        // The chain must cover what is stored. Then other replicas' chains or the recount show whatever is wrong with
+        // that.
+        LOG.error("Publish {} was not stored as it was hashed, and is hashed again", draft.number());
+        Publisher again = new Publisher(draft, chains, store);
+        for (RowCursor stored = result.run().entries(); stored.next(); ) {
+            again.packer.add(stored.row());
+            again.hash(stored.row());
+        }
+        return again.finish();
     }
 
     private Row entryOf(Adjustment adjustment) {
@@ -63,6 +81,11 @@ public final class Publisher {
         entry.publish = draft.number();
         entry.entries = 1;
         packer.add(entry);
+        hash(entry);
+    }
+
+    private void hash(Row entry) {
+        hashedFingerprint += entry.fingerprint();
         Chain.Extension extension =
                 latest != null && latest.period() == entry.period ? latest : extensionOf(entry.period);
         latest = extension;

@@ -154,6 +154,7 @@ public final class LedgerReplica implements Replica {
                     leadersIntake();
                     yield sealing.close(close);
                 }
+                case ChainWatch.ReadHeads read -> CompletableFuture.completedFuture(writer.heads(read));
                 case SaveCheckpoint _ -> context.log(new LedgerCommand.Save());
                 case ListSealedFiles(int period) ->
                     CompletableFuture.completedFuture(new ListSealedFiles.Found(writer.filesThrough(period)));

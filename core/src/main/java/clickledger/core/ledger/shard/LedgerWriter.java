@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out, in log order and off the loop, what {@link Positions} has decided: it makes drafts into runs and chain
@@ -30,11 +31,13 @@ final class LedgerWriter {
     private final Statements statements;
     private final Steps publishing;
     private final Steps saving;
+    private final ChainWatch watch;
 
     /** Used off the loop, by one step of {@link #publishing} at a time. */
     private final PendingSums sums = new PendingSums();
 
     private Map<Integer, Chain> chains = new TreeMap<>();
+    private @Nullable Chain lastClosed;
     private long drafts;
 
     private PendingSums.Load load = PendingSums.Load.NONE;
@@ -55,6 +58,11 @@ final class LedgerWriter {
         statements = new Statements(context, store, runSet, limits);
         state.chains().forEach(chain -> chains.put(chain.period(), chain));
         state.statements().forEach(statements::restore);
+        lastClosed = state.statements().isEmpty()
+                ? null
+                : state.statements().getLast().chain();
+        watch = new ChainWatch(context);
+        noteChains(state.positions().publishes());
         runSet.startMerges();
     }
 
@@ -88,7 +96,19 @@ final class LedgerWriter {
                 .thenAccept(result -> {
                     chains = new TreeMap<>(result.chains());
                     runSet.add(result.run(), draft.watermarkMs());
+                    noteChains(draft.number());
                 }));
+    }
+
+    private void noteChains(long publish) {
+        watch.published(
+                publish,
+                Stream.concat(Stream.ofNullable(lastClosed), chains.values().stream())
+                        .toList());
+    }
+
+    ChainWatch.Heads heads(ChainWatch.ReadHeads request) {
+        return watch.heads(request);
     }
 
     void moveWatermark(long watermarkMs) {
@@ -97,7 +117,8 @@ final class LedgerWriter {
 
     void close(int period) {
         publishing.run(() -> {
-            statements.close(chains.getOrDefault(period, Chain.empty(period)));
+            lastClosed = chains.getOrDefault(period, Chain.empty(period));
+            statements.close(lastClosed);
             chains.remove(period);
         });
     }

@@ -1,5 +1,7 @@
 package clickledger.core.ledger.store;
 
+import it.unimi.dsi.fastutil.HashCommon;
+
 /**
  * One ledger entry, or a sum of several, under a key of advertiser, hour, ad and minute. The UTC hour comes before the
  * ad so that an advertiser's time range is one stretch of a run, however many ads it has.
@@ -56,6 +58,14 @@ public final class Row extends Sum {
 
     public int compareKey(Row other) {
         return compareKey(other.advertiserId, other.hour, other.adId, other.minute);
+    }
+
+    /** A hash of all that an entry holds. The sum of these tells whether some entries came through a write unchanged. */
+    public long fingerprint() {
+        long key = HashCommon.mix(
+                HashCommon.mix(HashCommon.mix(advertiserId) + adId) + ((long) minute << Integer.SIZE) + period);
+        long figures = HashCommon.mix(HashCommon.mix(HashCommon.mix(clicks) + voided) + costLow) + costHigh;
+        return HashCommon.mix(HashCommon.mix(key + publish * Byte.SIZE + reason) ^ figures);
     }
 
     public long windowStartMs() {

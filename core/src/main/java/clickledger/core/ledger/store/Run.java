@@ -19,6 +19,15 @@ public interface Run {
 
     RowCursor entries();
 
+    /** The sum of its entries' {@link Row#fingerprint}s. It reads them all. */
+    default long fingerprint() {
+        long sum = 0;
+        for (RowCursor entries = entries(); entries.next(); ) {
+            sum += entries.row().fingerprint();
+        }
+        return sum;
+    }
+
     /** Sums by ad, each at its hour's first minute. They cover an advertiser's hour wholly or not at all. */
     RowCursor adHours();
 

@@ -1,0 +1,75 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.RunStore;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.World;
+import clickledger.storage.runs.PackedRunStore;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One ledger replica, leader or follower, once stores a wrong entry. It mends itself, and the whole audit passes. */
+class WrongLedgerTest {
+    private static final int SEEDS = 24;
+    private static final List<Consumer<Row>> FLIPS = List.of(entry -> entry.costLow ^= 2, entry -> entry.period ^= 2);
+
+    @Test
+    void oneWrongBitInOneReplicasPublishLeavesNoTrace() {
+        Runs.all(IntStream.range(0, SEEDS).boxed().toList(), seed -> "seed " + seed, WrongLedgerTest::run);
+    }
+
+    private static Schedule.Outcome run(int seed) {
+        int wrongNode = 1 + seed % 3;
+        AtomicInteger entriesUntilFlip = new AtomicInteger(1 + seed);
+        AtomicReference<World> world = new AtomicReference<>();
+        Consumer<Row> flip = FLIPS.get(seed % FLIPS.size());
+        Replica.Factory wrong = LedgerReplica.factory(
+                files -> Interposer.wrap(
+                        RunStore.class,
+                        new PackedRunStore(files),
+                        "pack",
+                        (_, pack) -> Interposer.wrap(
+                                RunStore.Packer.class, (RunStore.Packer) pack.apply(null), "add", (entry, add) -> {
+                                    if (entriesUntilFlip.decrementAndGet() != 0) {
+                                        return add.apply(entry);
+                                    }
+                                    world.get().nodes().stream()
+                                            .filter(node -> node.id() == wrongNode)
+                                            .forEach(Node::noteMiscount);
+                                    Row flipped = new Row();
+                                    flipped.set((Row) entry);
+                                    flip.accept(flipped);
+                                    return add.apply(flipped);
+                                })),
+                LedgerLimits.TINY);
+        Schedule schedule = new Schedule(
+                seed,
+                Setup.small(16, false, 200),
+                real -> (context, checkpoint) -> (context.shard().kind() == ShardId.Kind.LEDGER
+                                        && context.node() == wrongNode
+                                ? wrong
+                                : real)
+                        .open(context, checkpoint));
+        world.set(schedule.world());
+
+        for (int step = 0; step < 20; step++) {
+            schedule.sendThenSkip(8, 60_000);
+        }
+        long endMs = schedule.sealAll();
+        schedule.world().scheduler().runFor(20_000);
+
+        assertThat(entriesUntilFlip.get()).as("the bit was flipped").isNotPositive();
+        return schedule.audit(endMs);
+    }
+}
