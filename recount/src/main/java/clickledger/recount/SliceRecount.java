@@ -59,9 +59,12 @@ final class SliceRecount {
         if (ids.isNarrow()) {
             database.execute("ALTER TABLE attempt_history RENAME TO none; CREATE VIEW attempt_history AS FROM none");
         }
+        database.set("of_ids", "judged");
+        database.set("thinned", true);
         load(Kind.VERDICTS, recentVerdicts());
         load(Kind.ATTEMPTS, archive.overlapping(Kind.ATTEMPTS, fromMs, lastMs));
         loadUntilSettled();
+        reloadDelicateIds();
         judge();
         if (!ids.isNarrow()) {
             // What follows needs the room.
@@ -87,6 +90,16 @@ final class SliceRecount {
                 loadedMore |= load(Kind.VERDICTS, archive.overlapping(Kind.VERDICTS, firstMs, lastMs));
                 loadedMore = loadedMore || loadAttempts("needed-neighbours");
             }
+        }
+    }
+
+    private void reloadDelicateIds() {
+        database.execute(Database.script("delicate-ids"));
+        if (database.number("SELECT count(*) FROM delicate") > 0) {
+            database.set("of_ids", "delicate");
+            database.set("thinned", false);
+            database.set("verdicts", archive.table(Kind.VERDICTS, verdictsLoaded));
+            database.execute(Database.script("load-verdicts"));
         }
     }
 

@@ -6,7 +6,7 @@ CREATE TABLE attempt_history (
     advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, cost_micros BIGINT);
 CREATE TABLE verdict_history (
     id_hash BIGINT, click_id VARCHAR, position BIGINT, stamp_ms BIGINT,
-    verdict_id VARCHAR, is_void BOOLEAN, event_time_ms BIGINT, advertiser_id BIGINT, version BIGINT);
+    verdict_id VARCHAR, is_void BOOLEAN, event_time_ms BIGINT, advertiser_id BIGINT, version BIGINT, is_thinned BOOLEAN);
 
 -- A verdict acts, or ends its wait, at most a day after its stamp.
 CREATE TABLE recent_verdicts AS

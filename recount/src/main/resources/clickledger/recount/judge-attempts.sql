@@ -1,7 +1,8 @@
 -- A day is shorter than the horizon, so of an id's attempts on one day only the first can be a click. Ordering days
 -- rather than attempts keeps an id that is retried without end from filling the memory.
 CREATE OR REPLACE TABLE days AS
-    SELECT click_id, day, max(CASE WHEN starts_with_click THEN first_position END) OVER by_day AS click_position
+    SELECT click_id, day, first_position, last_ms,
+        max(CASE WHEN starts_with_click THEN first_position END) OVER by_day AS click_position
     FROM (
         SELECT *, coalesce(first_ms - lag(last_ms) OVER (PARTITION BY click_id ORDER BY day) > horizon_ms(), true)
             AS starts_with_click
@@ -14,14 +15,15 @@ CREATE OR REPLACE TABLE days AS
     WINDOW by_day AS (PARTITION BY click_id ORDER BY day);
 
 CREATE OR REPLACE TABLE day_clicks AS
-    SELECT d.click_id, day, click_position, stamp_ms AS click_stamp_ms, event_time_ms AS click_event_time_ms,
+    SELECT d.click_id, id_hash AS click_id_hash, day, first_position, last_ms,
+        click_position, stamp_ms AS click_stamp_ms, event_time_ms AS click_event_time_ms,
         advertiser_id AS click_advertiser_id, ad_id AS click_ad_id, cost_micros AS click_cost_micros
     FROM days d JOIN attempt_history ON position = click_position
     WHERE ${in_range};
 
 -- Every gathered attempt of one range of ids, with the click that it is or repeats.
 CREATE OR REPLACE VIEW tries AS
-    SELECT * EXCLUDE (day), position = click_position AS is_click
+    SELECT * EXCLUDE (day, click_id_hash, first_position, last_ms), position = click_position AS is_click
     FROM (SELECT *, stamp_ms // day_ms() AS day FROM attempt_history WHERE ${in_range}) JOIN day_clicks USING (click_id, day);
 
 INSERT INTO corrections

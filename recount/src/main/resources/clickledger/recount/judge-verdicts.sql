@@ -37,11 +37,11 @@ CREATE OR REPLACE TABLE voids AS
         SELECT v.*, coalesce(
             exact.position,
             nearest.click_position,
-            CASE WHEN (v.version = 1 OR v.event_time_ms IS NULL) AND v.stamp_ms - latest.stamp_ms <= horizon_ms()
+            CASE WHEN (v.version = 1 OR v.event_time_ms IS NULL) AND v.stamp_ms - latest.last_ms <= horizon_ms()
                 AND may_name(v.stamp_ms, v.advertiser_id, latest.click_event_time_ms, latest.click_advertiser_id)
                 THEN latest.click_position END) AS click_position
         FROM effective v
-        ASOF LEFT JOIN judged_tries latest ON v.click_id = latest.click_id AND v.position > latest.position
+        ASOF LEFT JOIN judged_days latest ON v.click_id = latest.click_id AND v.position > latest.first_position
         LEFT JOIN nearest_clicks(searching) nearest ON v.position = nearest.position
         LEFT JOIN clicks exact ON v.click_id = exact.click_id AND v.event_time_ms = exact.event_time_ms
             AND v.position > exact.position
@@ -49,7 +49,7 @@ CREATE OR REPLACE TABLE voids AS
     awaited AS (
         SELECT v.position, arg_min(a.click_position, a.position) AS click_position, min(a.stamp_ms) AS stamp_ms
         FROM (FROM found WHERE click_position IS NULL) v
-        JOIN judged_tries a ON v.click_id = a.click_id AND a.position > v.position AND a.stamp_ms - v.stamp_ms <= day_ms()
+        JOIN tries a ON v.click_id = a.click_id AND a.position > v.position AND a.stamp_ms - v.stamp_ms <= day_ms()
         WHERE if(v.version = 1, a.is_click,
             coalesce(a.event_time_ms BETWEEN v.event_time_ms - horizon_ms() AND v.event_time_ms + horizon_ms(), true)
             AND may_name(v.stamp_ms, v.advertiser_id, a.click_event_time_ms, a.click_advertiser_id))

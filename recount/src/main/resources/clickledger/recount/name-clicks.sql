@@ -1,8 +1,13 @@
 -- What the voids of one range of ids need to find their clicks. See "Finding a void's click" in docs/counting.md.
 
 CREATE OR REPLACE VIEW verdicts AS FROM verdict_history WHERE ${in_range};
-CREATE OR REPLACE TABLE judged_tries AS FROM tries WHERE id_hash IN (FROM judged);
-CREATE OR REPLACE TABLE clicks AS FROM judged_tries WHERE is_click;
+
+-- One id may have millions of attempts, so a void that needs no more looks only at its days.
+CREATE OR REPLACE TABLE judged_days AS FROM day_clicks WHERE click_id_hash IN (FROM judged);
+CREATE OR REPLACE TABLE clicks AS
+    SELECT click_id, click_id_hash AS id_hash, click_position AS position, click_event_time_ms AS event_time_ms,
+        click_advertiser_id AS advertiser_id, click_ad_id AS ad_id, click_cost_micros AS cost_micros
+    FROM judged_days WHERE click_position = first_position;
 
 CREATE OR REPLACE VIEW inexact AS
     FROM (FROM verdicts WHERE is_void AND version > 1 AND event_time_ms IS NOT NULL) v
@@ -16,7 +21,7 @@ CREATE OR REPLACE TABLE spans AS
         min(event_time_ms) OVER so_far AS earliest_ms, max(event_time_ms) OVER so_far AS latest_ms
     FROM (
         SELECT click_position, event_time_ms, min(position) AS position
-        FROM judged_tries
+        FROM tries
         WHERE id_hash IN (SELECT id_hash FROM inexact)
         GROUP BY ALL)
     WINDOW so_far AS (PARTITION BY click_position ORDER BY position);

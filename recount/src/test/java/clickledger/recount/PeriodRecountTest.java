@@ -148,6 +148,65 @@ class PeriodRecountTest {
         }
     }
 
+    /** The click is retried as often, and no step may sort the rows of either or compare them with each other. */
+    @Test
+    void needsNoDiskWhenOneVoidIsRepeatedWithoutEnd() {
+        int rows = Integer.getInteger("recount.voids", 1_000_000);
+        List<SegmentFiles> manifest = new ArrayList<>(List.of(generate(0, rows, "'c'", "5")));
+        long firstMs = manifest.getFirst().lastStampMs();
+        Path file = folder.resolve("verdicts-1.parquet");
+        try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
+            database.set("file", Database.literal(file));
+            database.set("now", firstMs);
+            database.set("rows", rows);
+            database.execute("""
+                    COPY (SELECT range + ${rows} AS position, ${now} + range // 100 AS stamp_ms, 'c' AS click_id,
+                        repeat('v', 36) AS verdict_id, 'void' AS action, ${now} + 1 AS event_time_ms, 2::BIGINT AS rules_version
+                        FROM range(${rows}))
+                    TO ${file}""");
+        }
+        SegmentFiles.File verdicts = new SegmentFiles.File("verdicts-1.parquet", Hashing.of(file));
+        manifest.add(new SegmentFiles(1, rows, 2L * rows, firstMs, firstMs + (rows - 1) / 100, null, verdicts));
+        try (PeriodRecount recount = new PeriodRecount(
+                BORDERS, TestArchive.ONLY_SHARD, folder::resolve, new Limits(2, 128 << 20, 0), folder)) {
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
+            assertThat(recount.partitions().values()).extracting(Totals::voided).containsExactly(1L);
+        }
+    }
+
+    /** A repeat in the middle is the first that is not rejected. Without it, a void for no click would take the key. */
+    @Test
+    void findsTheOneRepeatOfAVoidThatTakesEffect() {
+        long heldMs = START_MS + 2000 - 62 * DAY_MS - 1;
+        long firstMs = START_MS - 30 * 3_600_000;
+        List<Row> log = new ArrayList<>(List.of(
+                new Row.Verdict(heldMs, "held", "v", true, 5L),
+                click("tied", firstMs),
+                click("held", START_MS),
+                click("tied", START_MS)));
+        long middleMs = (firstMs + START_MS) / 2;
+        for (long stampMs = START_MS + 1000; stampMs <= START_MS + 4000; stampMs += 1000) {
+            log.add(new Row.Verdict(stampMs, "held", "v", true, null));
+            log.add(new Row.Verdict(stampMs, "tied", "v", true, middleMs));
+            if (stampMs == START_MS + 2000) {
+                log.add(new Row.Attempt(stampMs, "tied", 1, 1, middleMs, 5));
+            } else if (stampMs == START_MS + 3000) {
+                log.add(new Row.Verdict(stampMs, "held", "v", true, 7L));
+                log.add(new Row.Verdict(stampMs, "tied", "v", true, 7L));
+            }
+        }
+        try (PeriodRecount recount = recount(TestArchive.write(log, folder, () -> 100))) {
+            assertThat(recount.partitions().values()).extracting(Totals::voided).containsExactly(2L);
+        }
+    }
+
+    @Test
+    void refusesAVerdictOfRulesThatItDoesNotKnow() {
+        Row newer = new Row.Verdict(START_MS, "c", "v", true, null, null, Rules.VERSION + 1);
+        assertThatThrownBy(() -> recount(TestArchive.write(List.of(newer), folder, () -> 1)))
+                .hasMessageContaining("need a newer release");
+    }
+
     @Test
     void namesAChangedFile() throws IOException {
         List<SegmentFiles> manifest = threeClicks();

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -166,12 +167,14 @@ class RecountPropertyTest {
         long shiftMs = anchor(borders) - stampsMs[Math.max(0, stampsMs.length - 1 - random.nextInt(2))];
         List<Row> rows = new ArrayList<>();
         List<Long> eventTimesMs = new ArrayList<>();
-        int oldRows = random.nextInt(3) == 0 ? random.nextInt(stampsMs.length + 1) : 0;
+        long upgradeMs =
+                shiftMs + (random.nextInt(3) == 0 ? stampsMs[random.nextInt(stampsMs.length)] + random.nextInt(2) : 0);
         for (long relativeMs : stampsMs) {
             long stampMs = relativeMs + shiftMs;
             Long knownMs = eventTimesMs.isEmpty() ? null : eventTimesMs.get(random.nextInt(eventTimesMs.size()));
             if (!(reused && rows.size() < 2) && random.nextInt(rows.isEmpty() ? 4 : 2) == 0) {
-                rows.add(verdict(stampMs, clickId, rows, eventTimesMs, rows.size() < oldRows ? 1 : Rules.VERSION));
+                Row verdict = verdict(stampMs, clickId, rows, eventTimesMs, stampMs < upgradeMs ? 1 : Rules.VERSION);
+                rows.addAll(Collections.nCopies(random.nextInt(8) == 0 ? 3 : 1, verdict));
             } else {
                 long eventTimeMs = knownMs != null && random.nextInt(4) == 0 ? knownMs : stampMs - near(AGES_MS);
                 eventTimesMs.add(eventTimeMs);

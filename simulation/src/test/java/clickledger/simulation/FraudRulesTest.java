@@ -6,7 +6,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule;
@@ -16,19 +18,25 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.testkit.CountingModel;
+import clickledger.testkit.ForwardingReplica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +54,16 @@ class FraudRulesTest {
         assertThat(voids.stream().mapToLong(Long::longValue).sum()).isGreaterThan(20L * seeds.size());
     }
 
+    @Test
+    void aShardThatRefusesMakesNoOtherStoreItsVerdictsAgain() {
+        Run run = LongStream.iterate(0, seed -> seed + 1)
+                .filter(seed -> Setup.draw(seed).spec().clickShards() > 1)
+                .mapToObj(Run::new)
+                .findFirst()
+                .orElseThrow();
+        run.voidAndRetractWhileAShardRefuses();
+    }
+
     private static final class Run {
         private final Scheduler scheduler;
         private final SplittableRandom random;
@@ -55,12 +73,17 @@ class FraudRulesTest {
         private final Inspector inspector;
         private final long createdMs;
         private int rules;
+        private boolean refusing;
 
         Run(long seed) {
             Setup setup = Setup.draw(seed);
             scheduler = new Scheduler(seed);
             random = scheduler.random();
-            world = new World(scheduler, setup.spec(), setup.nodes(), Product.replicas());
+            world = new World(
+                    scheduler,
+                    setup.spec(),
+                    setup.nodes(),
+                    (context, saved) -> refusable(context, Product.replicas().open(context, saved)));
             world.serveNodeRequests(new ModelRecount(world, archive));
             time = new Timekeeper(world);
             inspector = new Inspector(world);
@@ -96,6 +119,58 @@ class FraudRulesTest {
             return finished.stream()
                     .mapToLong(rule -> rule.outcome().voidedClicks())
                     .sum();
+        }
+
+        void voidAndRetractWhileAShardRefuses() {
+            List<ShardId> shards = world.spec().shards(ShardId.Kind.CLICK);
+            int clicks = 60;
+            for (int i = 0; i < clicks; i++) {
+                Attempt click = new Attempt("c" + i, 1, 1, createdMs, 5, null);
+                inspector.ask(
+                        world.spec().clickShardOf(click.clickId()),
+                        new StoreAttempts(AttemptRows.pack(List.of(click)), 1));
+            }
+            RuleTerms terms =
+                    new RuleTerms(new ClickFilter(1L, null, null, createdMs, createdMs + 1), null, null, null);
+            Map<Request<Rule>, Rule.State> steps = new LinkedHashMap<>();
+            steps.put(new RuleRequests.Create("key", terms, "test"), Rule.State.WATCHING);
+            steps.put(new RuleRequests.Retract(1, "test"), Rule.State.RETRACTED);
+            steps.forEach((request, state) -> {
+                refusing = true;
+                inspector.ask(ShardId.CONTROL, request);
+                scheduler.runFor(10_000);
+                assertThat(inspector
+                                .ask(ShardId.CONTROL, new RuleRequests.GetRule(1))
+                                .outcome()
+                                .problem())
+                        .contains("click-0");
+                refusing = false;
+                inspector.await(
+                        ShardId.CONTROL,
+                        new RuleRequests.GetRule(1),
+                        rule -> rule.outcome().state() == state);
+            });
+            assertThat(shards.stream()
+                            .mapToLong(shard -> inspector
+                                    .ask(shard, new ReadClickStatus())
+                                    .counters()
+                                    .verdicts())
+                            .sum())
+                    .isEqualTo(2L * clicks);
+        }
+
+        /** While {@link #refusing}, the first click shard stores no verdict. */
+        private Replica refusable(ReplicaContext context, Replica real) {
+            return new ForwardingReplica(real) {
+                @Override
+                public CompletableFuture<?> handle(Request<?> request) {
+                    return refusing
+                                    && request instanceof StoreVerdicts
+                                    && context.shard().equals(ShardId.click(0))
+                            ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.OVERLOADED, "its disk is low"))
+                            : real.handle(request);
+                }
+            };
         }
 
         private void act() {

@@ -61,7 +61,7 @@ final class Product {
         long idBytes = ID_MEMORY_BYTES[node % ID_MEMORY_BYTES.length];
         return new ClickShard.Builder(
                 SegmentedIdIndex.factory(idBytes, idBytes / 8, Runnable::run),
-                RunVerdictStore::open,
+                RunVerdictStore.FACTORY,
                 archive,
                 MAX_OUTBOX_BYTES);
     }

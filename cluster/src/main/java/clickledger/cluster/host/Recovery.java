@@ -6,6 +6,7 @@ import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
@@ -177,10 +178,17 @@ final class Recovery {
             LOG.warn("{}: no replica in reach has {} of its files, so it rebuilds those it can", shard, lost.size());
             List<FileRef> wanted = List.copyOf(lost);
             return loop.blocking(() -> {
-                        factory.restore(services.config().spec(), store, own.checkpoint(), wanted);
-                        return Done.DONE;
+                        Checkpoint mended = factory.restore(services.config().spec(), store, own.checkpoint(), wanted);
+                        Set<FileRef> replaced = new HashSet<>(own.files());
+                        mended.files().forEach(replaced::remove);
+                        if (!replaced.isEmpty()) {
+                            folder.writeCheckpoint(new StoredCheckpoint(own.base(), mended.state(), mended.files()));
+                        }
+                        return wanted.stream()
+                                .filter(file -> !replaced.contains(file))
+                                .toList();
                     })
-                    .thenCompose(_ -> walk(wanted, _ -> false, _ -> CompletableFuture.completedFuture(false)));
+                    .thenCompose(rest -> walk(rest, _ -> false, _ -> CompletableFuture.completedFuture(false)));
         }
 
         /** It goes on past a file that the source has dropped meanwhile, since the next round will need most of the rest. */

@@ -13,8 +13,8 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.ReplicaContext;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +54,8 @@ final class Checkpointer {
     /** Captures the shard as it is after the entry at {@code index}. */
     void capture(long index, ClickMachine.State machine) {
         // Lookups are slower until this has run, so it doesn't wait for the save's turn.
-        Callable<IdCheckpoint> writeIds = ids.checkpoint();
-        CompletableFuture<IdCheckpoint> savedIds = idsWritten.thenCompose(_ -> loop.background(writeIds));
+        Supplier<IdCheckpoint> writeIds = ids.checkpoint();
+        CompletableFuture<IdCheckpoint> savedIds = idsWritten.thenCompose(_ -> loop.background(writeIds::get));
         idsWritten = savedIds;
         loop.orStop(savedIds);
         waiting = new Capture(index, machine, savedIds, verdicts.freeze(), archive.stateOnceHeld());

@@ -34,8 +34,7 @@ final class ClickMachine implements ShardState {
     /** The machine between two entries, with no batch and no segment open. */
     record State(long stampMs, long batches, Counters counters, HeavyHitters.State heavyHitters) {
         static State initial(ClusterSpec spec) {
-            return new State(
-                    spec.createdAtMs(), 0, new Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0), HeavyHitters.State.empty());
+            return new State(spec.createdAtMs(), 0, Counters.ZERO, HeavyHitters.State.empty());
         }
     }
 

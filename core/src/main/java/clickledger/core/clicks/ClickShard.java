@@ -2,7 +2,6 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.SoundCopies;
-import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.HoldBatches;
 import clickledger.core.clicks.verdicts.VerdictStore;
@@ -11,8 +10,10 @@ import clickledger.core.explain.Explainer;
 import clickledger.core.explain.ReadStory;
 import clickledger.core.explain.Searches;
 import clickledger.core.explain.Stories;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.FairQueue;
@@ -39,7 +40,8 @@ public final class ClickShard implements Replica {
      *
      * @param maxOutboxBytes how much may wait for ledger shards before the shard refuses writes
      */
-    public record Builder(IdIndex.Factory ids, VerdictStore.Opener verdicts, ArchiveFormat archive, long maxOutboxBytes)
+    public record Builder(
+            IdIndex.Factory ids, VerdictStore.Factory verdicts, ArchiveFormat archive, long maxOutboxBytes)
             implements Factory {
         @Override
         public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
@@ -49,10 +51,28 @@ public final class ClickShard implements Replica {
         }
 
         @Override
-        public void restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
+        public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
             SavedShard saved = SavedShard.decode(checkpoint.state());
-            ArchivedRows sound = new SoundCopies(files, archive, saved.archive(), lost);
+            SoundCopies sound = new SoundCopies(files, archive, saved.archive(), lost);
             ids.restore(spec, files, sound, Objects.requireNonNull(saved.ids()), lost);
+            try (VerdictStore.Rebuild rebuild =
+                    verdicts.rebuild(spec, files, Objects.requireNonNull(saved.verdicts()), lost)) {
+                if (rebuild == null) {
+                    return checkpoint;
+                }
+                ClickShardStatus.Counters rows = saved.machine().counters();
+                VerdictStore.Rebuilt rebuilt =
+                        HistoryReplay.run(rebuild, ids, spec, files, sound, rows.attempts() + rows.verdicts());
+                SavedShard mended =
+                        new SavedShard(saved.machine(), saved.ids(), rebuilt.state(), saved.outbox(), saved.archive());
+                List<FileRef> named = checkpoint.files().stream()
+                        .map(file -> rebuilt.replacements().getOrDefault(file, file))
+                        .toList();
+                return new Checkpoint(checkpoint.index(), Wire.encode(mended), named);
+            } catch (DamagedFileException _) {
+                // The archive is not whole here either, and the caller reports what is left.
+                return checkpoint;
+            }
         }
     }
 
@@ -68,7 +88,7 @@ public final class ClickShard implements Replica {
     private final Searches searches;
     private final Explainer explainer;
 
-    public static Factory factory(IdIndex.Factory ids, VerdictStore.Opener verdicts, ArchiveFormat archive) {
+    public static Factory factory(IdIndex.Factory ids, VerdictStore.Factory verdicts, ArchiveFormat archive) {
         return new Builder(ids, verdicts, archive, DEFAULT_MAX_OUTBOX_BYTES);
     }
 

@@ -48,7 +48,9 @@ public record ClickShardStatus(
             long voided,
             long reinstated,
             long salted,
-            long deltaRows) {}
+            long deltaRows) {
+        static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    }
 
     /** An ad that this shard sums before sending, with its estimated share of the shard's recent clicks. */
     public record HotAd(long advertiserId, long adId, double share) {}

@@ -98,7 +98,7 @@ record ClickLogs(ReplicaContext context, Runnable requireWanted) {
     }
 
     /** Repeats a step, which gives the next position, up to the end. */
-    static CompletableFuture<Done> walk(long from, long end, LongFunction<CompletableFuture<Long>> step) {
+    private static CompletableFuture<Done> walk(long from, long end, LongFunction<CompletableFuture<Long>> step) {
         return from >= end
                 ? CompletableFuture.completedFuture(Done.DONE)
                 : step.apply(from).thenCompose(next -> walk(next, end, step));

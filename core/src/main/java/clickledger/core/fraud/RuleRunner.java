@@ -19,14 +19,16 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.TermScope;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one rule forward on the control shard's leader, a step at a time: store the logged voids, find more clicks, log
- * them. After any failure it goes on from what is logged. A void's id follows from its rule and its click, so one that
- * is sent again is a duplicate.
+ * them. A new leader goes on from what is logged. A void's id follows from its rule and its click, so one that is sent
+ * again is a duplicate. That is still stored, so while one shard refuses, the others are not sent theirs again.
  */
 final class RuleRunner {
     private static final long WATCH_INTERVAL_MS = 1000;
@@ -45,6 +47,16 @@ final class RuleRunner {
     private @Nullable Sweep sweep;
     private @Nullable Long checkedThroughMs;
     private @Nullable String problem;
+
+    /** The logged voids that were last sent, and the shards that have stored theirs. */
+    private List<List<ClickKey>> sentOutbox = List.of();
+
+    private final BitSet storedOn = new BitSet();
+
+    /** While retracting, for each shard: the position before which all voids are withdrawn, and that past the last. */
+    private List<Long> withdrawnTo = List.of();
+
+    private List<Long> voidsEnd = List.of();
     private long loggedAtMs;
 
     private RuleRunner(ReplicaContext context, RuleTable table, long id) {
@@ -92,13 +104,18 @@ final class RuleRunner {
     private CompletableFuture<?> sendOutbox(Stored stored) {
         Rule rule = stored.rule();
         List<List<ClickKey>> outbox = stored.work().outbox();
-        return logs.each(shard -> store(
-                shard,
-                outbox.isEmpty()
-                        ? List.of()
-                        : outbox.get(shard).stream()
-                                .map(click -> voidOf(rule, click))
-                                .toList()));
+        if (!outbox.equals(sentOutbox)) {
+            sentOutbox = outbox;
+            storedOn.clear();
+        }
+        return logs.each(shard -> outbox.isEmpty() || storedOn.get(shard)
+                ? completedFuture(null)
+                : store(
+                                shard,
+                                outbox.get(shard).stream()
+                                        .map(click -> voidOf(rule, click))
+                                        .toList())
+                        .thenRun(() -> storedOn.set(shard)));
     }
 
     /** The event time in its id tells apart two clicks that had one id, days apart. */
@@ -165,27 +182,34 @@ final class RuleRunner {
                 .thenApply(_ -> pauseMs);
     }
 
-    /** The outbox is stored by now, so the logs hold every void that the rule will ever have. */
+    /** Withdraws some of the rule's voids. The outbox is stored by now, so the logs hold all that it will ever have. */
     private CompletableFuture<Long> retract(Stored stored) {
-        List<Long> voidsFrom = stored.work().voidsFrom();
-        CompletableFuture<?> retracted = voidsFrom.isEmpty()
-                ? completedFuture(Done.DONE)
-                : logs.ends()
-                        .thenCompose(ends -> logs.each(shard -> retract(
-                                stored.rule(),
-                                shard,
-                                voidsFrom.get(shard),
-                                ends.get(shard).position())));
-        return retracted.thenCompose(_ -> finish(stored, State.RETRACTED, null));
+        Work work = stored.work();
+        if (!work.voidsFrom().isEmpty() && voidsEnd.isEmpty()) {
+            return logs.ends().thenApply(ends -> {
+                withdrawnTo = new ArrayList<>(work.voidsFrom());
+                voidsEnd = ClickLogs.positions(ends);
+                return 0L;
+            });
+        }
+        if (withdrawnTo.equals(voidsEnd)) {
+            return finish(stored, State.RETRACTED, null);
+        }
+        return logs.each(shard -> withdraw(stored.rule(), shard))
+                .thenCompose(_ -> table.propose(new Stepped(
+                        id,
+                        stored.rule().outcome(),
+                        new Work(work.step() + 1, work.pass(), List.copyOf(withdrawnTo), List.of()))))
+                .thenApply(_ -> 0L);
     }
 
-    private CompletableFuture<Done> retract(Rule rule, int shard, long fromPosition, long endPosition) {
-        return ClickLogs.walk(
-                fromPosition,
-                endPosition,
-                at -> logs.ask(shard, new Search.SelectVerdicts(rule.author(), at, endPosition, VERDICTS_A_STEP))
-                        .thenCompose(found ->
-                                store(shard, retractions(found.verdicts())).thenApply(_ -> found.nextPosition())));
+    private CompletableFuture<Long> withdraw(Rule rule, int shard) {
+        long from = withdrawnTo.get(shard);
+        return from == voidsEnd.get(shard)
+                ? completedFuture(from)
+                : logs.ask(shard, new Search.SelectVerdicts(rule.author(), from, voidsEnd.get(shard), VERDICTS_A_STEP))
+                        .thenCompose(found -> store(shard, retractions(found.verdicts()))
+                                .thenApply(_ -> withdrawnTo.set(shard, found.nextPosition())));
     }
 
     private static List<Verdict> retractions(List<VerdictRow> rows) {

@@ -8,7 +8,7 @@ import java.util.List;
  * leader may ever send is either stored or in the outbox.
  *
  * @param step rises with each change of the rule, and so shows a proposal that rests on an older state
- * @param voidsFrom for each click shard, a position before the rule's first void; empty until it is known
+ * @param voidsFrom for each click shard, a position before the rule's first void that is not withdrawn; empty until it is known
  * @param outbox for each click shard, the clicks whose voids may not be stored yet; or empty
  */
 record Work(long step, Pass pass, List<Long> voidsFrom, List<List<ClickKey>> outbox) {

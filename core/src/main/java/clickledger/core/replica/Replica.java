@@ -17,8 +17,12 @@ public interface Replica {
         /**
          * The last resort for files of a checkpoint that no replica has: makes again those that follow from others.
          * It blocks, and runs while the replica is stopped. The caller checks the files afterwards.
+         *
+         * @return the checkpoint to start from: the same, or one that names other files in place of lost ones
          */
-        default void restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {}
+        default Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
+            return checkpoint;
+        }
     }
 
     /**

@@ -37,7 +37,7 @@ public final class Replicas {
                                 config.idBytes() / clickReplicasPerNode(config),
                                 config.heapBytes() * 3 / 8 / clickReplicasPerNode(config),
                                 ID_READERS),
-                        RunVerdictStore::open,
+                        RunVerdictStore.FACTORY,
                         new ParquetArchive());
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(config.heapBytes()));
             case CONTROL ->

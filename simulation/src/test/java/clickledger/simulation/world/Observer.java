@@ -40,8 +40,8 @@ final class Observer implements Replica {
             }
 
             @Override
-            public void restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
-                real.restore(spec, files, checkpoint, lost);
+            public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
+                return real.restore(spec, files, checkpoint, lost);
             }
         };
     }

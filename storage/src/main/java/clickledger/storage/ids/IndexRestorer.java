@@ -3,9 +3,11 @@ package clickledger.storage.ids;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.clicks.ids.SegmentReplay;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.ScratchStore;
 import clickledger.core.model.ClickRules;
 import java.util.HashSet;
 import java.util.List;
@@ -80,9 +82,7 @@ final class IndexRestorer {
                 SegmentedIdIndex index =
                         new SegmentedIdIndex(settings, scratch, archive, stateBefore(first, scratch))) {
             for (long number = first; number <= last; number++) {
-                rawRows(number).appendTo(index);
-                index.roll();
-                IdCheckpoint written = index.capture().get();
+                IdCheckpoint written = SegmentReplay.replay(archive, index, new SegmentReplay.Listener() {});
                 if (wanted.remove(written.files().getLast())) {
                     scratch.publish(written.files().getLast());
                 }
@@ -96,12 +96,6 @@ final class IndexRestorer {
                     .filter(file -> file.name().equals(damage.file()) && foundDamaged.add(file))
                     .forEach(wanted::add);
         }
-    }
-
-    private SegmentReplay rawRows(long number) {
-        SegmentReplay rows = new SegmentReplay();
-        archive.open(number).scan(rows);
-        return rows;
     }
 
     private IndexState stateBefore(long number, FileStore scratch) {

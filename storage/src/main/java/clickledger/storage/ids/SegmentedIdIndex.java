@@ -17,7 +17,6 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -92,6 +91,13 @@ public final class SegmentedIdIndex implements IdIndex {
         @Override
         public IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
             return new SegmentedIdIndex(settings(spec), files, archive, state);
+        }
+
+        @Override
+        public byte[] stateBefore(long segment, long position) {
+            return new IndexState(new IndexState.Borders(segment, segment), position, List.of())
+                    .write()
+                    .state();
         }
 
         @Override
@@ -195,11 +201,17 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
-    public Callable<IdCheckpoint> checkpoint() {
+    public Supplier<IdCheckpoint> checkpoint() {
         if (openRows() > 0) {
             throw new IllegalStateException("the open segment must be rolled before a checkpoint");
         }
-        return capture()::get;
+        IndexState state = segments.state();
+        FingerprintTable.Live live = segments.live();
+        return () -> {
+            IdCheckpoint written = state.write();
+            table.update(live);
+            return written;
+        };
     }
 
     @Override
@@ -220,16 +232,6 @@ public final class SegmentedIdIndex implements IdIndex {
     @Override
     public void close() {
         table.close();
-    }
-
-    Supplier<IdCheckpoint> capture() {
-        IndexState state = segments.state();
-        FingerprintTable.Live live = segments.live();
-        return () -> {
-            IdCheckpoint written = state.write();
-            table.update(live);
-            return written;
-        };
     }
 
     long tableBytes() {

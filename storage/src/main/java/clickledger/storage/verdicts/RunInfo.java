@@ -19,6 +19,10 @@ record RunInfo(FileRef file, Span span, long items, int buckets, long directoryA
             return PREFIX + first + "-" + last + ".run";
         }
 
+        String rebuiltFileName() {
+            return PREFIX + first + "-" + last + "-rebuilt.run";
+        }
+
         long generations() {
             return last - first + 1;
         }

@@ -35,9 +35,13 @@ record RunMerge(List<VerdictRun> inputs) {
     }
 
     VerdictRun write(FileStore files, Hasher64 hasher) {
+        return new VerdictRun(files, write(files, span().fileName(), span(), hasher));
+    }
+
+    RunInfo write(FileStore files, String name, RunInfo.Span span, Hasher64 hasher) {
         Iterable<Item> merged =
                 () -> new Merged(inputs.stream().map(run -> run.scan(hasher)).toList());
-        return new VerdictRun(files, VerdictRunWriter.write(files, span(), merged, items()));
+        return VerdictRunWriter.write(files, name, span, merged, items());
     }
 
     private long items() {

@@ -7,6 +7,7 @@ import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.ReplicaContext;
 import com.dynatrace.hash4j.hashing.Hasher64;
@@ -26,7 +27,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunVerdictStore implements VerdictStore {
     @Format("verdicts.checkpoint")
-    private record State(long nextGeneration, List<RunInfo> runs) {}
+    record State(long nextGeneration, List<RunInfo> runs) {}
+
+    public static final Factory FACTORY = new Factory() {
+        @Override
+        public VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs) {
+            return new RunVerdictStore(
+                    context.files(), context.loop(), context.spec().hashKey(), state, stampMs);
+        }
+
+        @Override
+        public @Nullable Rebuild rebuild(ClusterSpec spec, FileStore files, byte[] state, List<FileRef> lost) {
+            State saved = Wire.unpack(state, State.class);
+            List<RunInfo> wanted = saved.runs().stream()
+                    .filter(run -> lost.contains(run.file()))
+                    .toList();
+            return wanted.isEmpty() ? null : new RunRebuild(files, spec.hashKey(), saved, wanted);
+        }
+    };
 
     private final FileStore files;
     private final Loop loop;
@@ -40,11 +58,6 @@ public final class RunVerdictStore implements VerdictStore {
     private final List<VerdictRun> runs = new ArrayList<>();
 
     private @Nullable RunMerge merging;
-
-    public static VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs) {
-        return new RunVerdictStore(
-                context.files(), context.loop(), context.spec().hashKey(), state, stampMs);
-    }
 
     RunVerdictStore(FileStore files, Loop loop, long hashKey, byte @Nullable [] stored, long stampMs) {
         this.files = files;
@@ -164,9 +177,18 @@ public final class RunVerdictStore implements VerdictStore {
         }
     }
 
+    /** Merges the flushed runs that have puts from the span's start on into one that can stand for that span. */
+    RunInfo copyAs(RunInfo.Span span, FileStore into, String name) {
+        List<VerdictRun> since = runs.stream()
+                .filter(run -> run.info().span().newestMs() >= span.oldestMs())
+                .toList();
+        return new RunMerge(since).write(into, name, span, hasher);
+    }
+
     private VerdictRun write(Generation frozen) {
         List<Item> items = frozen.sorted();
-        return new VerdictRun(files, VerdictRunWriter.write(files, frozen.span(), items, items.size()));
+        return new VerdictRun(
+                files, VerdictRunWriter.write(files, frozen.span().fileName(), frozen.span(), items, items.size()));
     }
 
     private void merge() {

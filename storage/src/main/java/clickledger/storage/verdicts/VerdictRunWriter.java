@@ -14,14 +14,14 @@ final class VerdictRunWriter {
     private VerdictRunWriter() {}
 
     /** {@code mostItems} sizes the directory; a merge doesn't know beforehand how many ids repeat. */
-    static RunInfo write(FileStore files, RunInfo.Span span, Iterable<Item> items, long mostItems) {
+    static RunInfo write(FileStore files, String name, RunInfo.Span span, Iterable<Item> items, long mostItems) {
         int buckets = Buckets.countFor(mostItems);
         ByteBuffer directory = ByteBuffer.allocate(Buckets.directoryBytes(buckets));
         boolean anyWaiting = false;
         ByteWriter row = new ByteWriter(256);
         long count = 0;
         int started = 0;
-        try (CheckedFile.Writer out = new CheckedFile.Writer(files, span.fileName())) {
+        try (CheckedFile.Writer out = new CheckedFile.Writer(files, name)) {
             out.write(VERSION);
             for (Item item : items) {
                 count++;

@@ -10,6 +10,7 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.storage.clicks.RecordingLedger.Slice;
 import clickledger.storage.clicks.RecordingLedger.Sum;
 import clickledger.testkit.BorderTraffic;
@@ -95,6 +96,25 @@ class ClickShardPropertyTest {
                 shard.ledgers.forEach(ledger -> checks.eachBatchIsTheSumOfItsCauses(List.copyOf(ledger.batches)));
             }
         }
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void historiesThatAreLostAndRebuiltGiveTheSameAnswers(int seed) {
+        begin(seed);
+        int lost = 0;
+        for (int step = 1; step <= 2 * STEPS; step++) {
+            step();
+            if (step % 100 == 75) {
+                shard.call(new SaveCheckpoint());
+                shard.settle();
+                lost += shard.loseHistories(_ -> seed % 2 == 0 || random.nextBoolean())
+                        .size();
+                new ExplanationChecks(shard, model, nowMs).eachClicksChangesAreTheModels();
+            }
+        }
+        assertThat(lost > 0 || seed % 2 == 1).isTrue();
+        assertLedgersMatchTheModel();
     }
 
     private void begin(int seed) {

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A click shard of one replica on the real storage code, with its log in a list and two recording ledger shards. */
@@ -78,7 +79,7 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         super(ShardId.click(0), spec, new MemoryFileStore());
         factory = new ClickShard.Builder(
                 SegmentedIdIndex.factory(64 << 20, 8 << 20, Runnable::run),
-                RunVerdictStore::open,
+                RunVerdictStore.FACTORY,
                 new ParquetArchive(),
                 maxOutboxBytes);
         start();
@@ -95,6 +96,21 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         files.list().forEach(files::delete);
         checkpoint = null;
         restart();
+    }
+
+    /** Deletes some runs of its checkpoint, and starts from what can be made again. Gives the lost ones. */
+    List<FileRef> loseHistories(Predicate<FileRef> which) {
+        List<FileRef> gone = checkpoint.files().stream()
+                .filter(file -> file.name().startsWith("histories-") && which.test(file))
+                .toList();
+        checkpoint = restore(gone);
+        restart();
+        return gone;
+    }
+
+    Checkpoint restore(List<FileRef> gone) {
+        gone.forEach(file -> files.delete(file.name()));
+        return factory.restore(spec(), files, checkpoint, gone);
     }
 
     private void start() {

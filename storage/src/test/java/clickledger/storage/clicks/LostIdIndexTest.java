@@ -46,7 +46,7 @@ class LostIdIndexTest {
 
         ClickShard.factory(
                         SegmentedIdIndex.factory(1 << 20, 1 << 17, Runnable::run),
-                        RunVerdictStore::open,
+                        RunVerdictStore.FACTORY,
                         new ParquetArchive())
                 .restore(shard.spec(), shard.files(), shard.checkpoint, lost);
 

@@ -118,7 +118,7 @@ final class CheckedIndex implements AutoCloseable {
     IdCheckpoint checkpoint() throws Exception {
         roll();
         archive();
-        IdCheckpoint checkpoint = index.checkpoint().call();
+        IdCheckpoint checkpoint = index.checkpoint().get();
         index.checkpointSaved(checkpoint);
         return checkpoint;
     }

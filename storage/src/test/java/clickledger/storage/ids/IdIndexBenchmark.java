@@ -149,7 +149,7 @@ final class IdIndexBenchmark {
 
     private void roll() throws Exception {
         RawSegment rolled = index.roll();
-        Callable<IdCheckpoint> checkpoint = index.checkpoint();
+        Callable<IdCheckpoint> checkpoint = index.checkpoint()::get;
         if (writing.isDone() && writing.get() != null) {
             index.checkpointSaved(writing.get());
         }

@@ -81,7 +81,7 @@ class SegmentedIdIndexTest {
         checked.checkpoint();
         checked.checkClicks(attempts);
 
-        Callable<IdCheckpoint> capturedBefore = checked.index.checkpoint();
+        Callable<IdCheckpoint> capturedBefore = checked.index.checkpoint()::get;
         checked.advance(IdIndex.HISTORY_MS);
         checked.index.checkpointSaved(capturedBefore.call());
         assertEquals(List.of(Formats.locatorName(0)), checked.files.list());
@@ -94,10 +94,10 @@ class SegmentedIdIndexTest {
     @Test
     void aCheckpointIsAsItWasCapturedAndLaterFilesAreOrphans() throws Exception {
         appendNew(1000);
-        Callable<IdCheckpoint> captured = checked.index.checkpoint();
+        Callable<IdCheckpoint> captured = checked.index.checkpoint()::get;
         appendNew(1000);
         IdCheckpoint first = captured.call();
-        checked.index.checkpoint().call();
+        var _ = checked.index.checkpoint().get();
 
         checked.archive();
         checked.reopen(first);
@@ -129,7 +129,7 @@ class SegmentedIdIndexTest {
                 for (int entry = 0; entry < 10; entry++) {
                     checked.append(traffic.batch(100, checked.nowMs));
                 }
-                checkpoints.add(background.submit(checked.index.checkpoint()));
+                checkpoints.add(background.submit(checked.index.checkpoint()::get));
             }
         }
         for (Future<IdCheckpoint> checkpoint : checkpoints) {
@@ -152,7 +152,7 @@ class SegmentedIdIndexTest {
                 checked.append(attempts);
                 follower.index.appendAttempts(new AttemptRows(packed), checked.nowMs, repeats, (_, _) -> {});
                 follower.archive.add(follower.index.roll());
-                IdCheckpoint followers = follower.index.checkpoint().call();
+                IdCheckpoint followers = follower.index.checkpoint().get();
                 follower.index.checkpointSaved(followers);
 
                 assertEquals(checked.checkpoint().files(), followers.files());

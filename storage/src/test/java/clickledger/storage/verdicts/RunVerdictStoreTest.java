@@ -157,7 +157,8 @@ class RunVerdictStoreTest {
                 .map(id -> new Item(hasher.hashBytesToLong(id), id, NOT_WAITING, id))
                 .sorted(Item.ORDER)
                 .toList();
-        RunInfo info = VerdictRunWriter.write(files, new RunInfo.Span(0, 0, nowMs, nowMs), items, items.size());
+        RunInfo info = VerdictRunWriter.write(
+                files, "histories-0-0.run", new RunInfo.Span(0, 0, nowMs, nowMs), items, items.size());
         VerdictRun run = new VerdictRun(files, info, 0);
         assertThat(items)
                 .allSatisfy(item ->

@@ -13,11 +13,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A third reading of {@code docs/counting.md}, sharing nothing with the fast path or with the product's recount. It
- * leaves out the 60-day limits, which no recorded history reaches.
+ * leaves out the 60-day limits and verdicts' advertisers, which no recorded history has.
  */
 final class Recount {
     private static final long DAY_MS = 86_400_000;
@@ -72,9 +74,10 @@ final class Recount {
     /** All that happened to one id. */
     private final class Story {
         private final List<Click> clicks = new ArrayList<>();
+        private final Map<Long, Click> clicksByAttemptTime = new HashMap<>();
         private final Set<String> voidsSeen = new HashSet<>();
         private final Set<String> retracted = new HashSet<>();
-        private final Map<String, Long> waitingSinceMs = new HashMap<>();
+        private final Map<Verdict, Long> waitingSinceMs = new HashMap<>();
         private final Map<String, Click> standingVoids = new HashMap<>();
         private long lastValidMs;
 
@@ -91,38 +94,53 @@ final class Recount {
                         || click.costMicros() != attempt.costMicros()) {
                     conflicts.merge(billing.billingPeriod(attempt.eventMs(), row.stampMs()), 1L, Long::sum);
                 }
-                return;
+            } else {
+                clicks.add(attempt);
+                change(attempt, new Figures(1, 0, attempt.costMicros()), row);
             }
-            clicks.add(attempt);
-            change(attempt, new Figures(1, 0, attempt.costMicros()), row);
-            waitingSinceMs.forEach((verdictId, sinceMs) -> {
-                if (row.stampMs() - sinceMs <= DAY_MS) {
-                    place(verdictId, attempt, row);
+            clicksByAttemptTime.put(attempt.eventMs(), clicks.getLast());
+            for (Verdict waiting : List.copyOf(waitingSinceMs.keySet())) {
+                boolean names =
+                        waiting.eventMs() == null || Math.abs(waiting.eventMs() - attempt.eventMs()) <= HORIZON_MS;
+                if (names && row.stampMs() - waitingSinceMs.remove(waiting) <= DAY_MS) {
+                    place(waiting.verdictId(), clicks.getLast(), row);
                 }
-            });
-            waitingSinceMs.clear();
+            }
         }
 
         void add(Verdict verdict, Row row) {
             String verdictId = verdict.verdictId();
             if (verdict.retracts()) {
                 retracted.add(verdictId);
-                waitingSinceMs.remove(verdictId);
+                waitingSinceMs.keySet().removeIf(waiting -> waiting.verdictId().equals(verdictId));
                 Click click = standingVoids.remove(verdictId);
                 if (click != null && !standingVoids.containsValue(click)) {
                     change(click, new Figures(1, -1, click.costMicros()), row);
                 }
-            } else if (voidsSeen.add(verdictId) && !retracted.contains(verdictId)) {
-                Click click = clicks.stream()
-                        .filter(known -> verdict.eventMs() != null && known.eventMs() == verdict.eventMs())
-                        .findAny()
-                        .orElse(inHorizon(row) ? clicks.getLast() : null);
-                if (click == null) {
-                    waitingSinceMs.put(verdictId, row.stampMs());
-                } else {
-                    place(verdictId, click, row);
+            } else if (!voidsSeen.contains(verdictId) && !retracted.contains(verdictId)) {
+                List<Click> named = named(verdict, row);
+                if (named.isEmpty()) {
+                    voidsSeen.add(verdictId);
+                    waitingSinceMs.put(verdict, row.stampMs());
+                } else if (named.size() == 1) {
+                    voidsSeen.add(verdictId);
+                    place(verdictId, named.getFirst(), row);
                 }
             }
+        }
+
+        private List<Click> named(Verdict verdict, Row row) {
+            if (verdict.eventMs() == null) {
+                return inHorizon(row) ? List.of(clicks.getLast()) : List.of();
+            }
+            long nearestMs = clicksByAttemptTime.keySet().stream()
+                    .mapToLong(timeMs -> Math.abs(timeMs - verdict.eventMs()))
+                    .reduce(HORIZON_MS, Math::min);
+            return Stream.of(verdict.eventMs() - nearestMs, verdict.eventMs() + nearestMs)
+                    .map(clicksByAttemptTime::get)
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .toList();
         }
 
         private boolean inHorizon(Row row) {

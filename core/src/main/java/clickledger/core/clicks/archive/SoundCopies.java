@@ -8,6 +8,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class SoundCopies implements ArchivedRows {
     private final ArchiveFormat format;
     private final Map<Long, ArchivedSegment> held = new HashMap<>();
     private final Map<Long, ArchivedSegment> kept = new HashMap<>();
+    private final List<ArchivedSegment> listed;
     private final FileStore keptFiles = new MemoryFileStore();
 
     public SoundCopies(FileStore store, ArchiveFormat format, ArchiveState state, List<FileRef> lost) {
@@ -27,7 +29,7 @@ public final class SoundCopies implements ArchivedRows {
         this.format = format;
         Set<String> sound = new HashSet<>(store.list());
         lost.forEach(file -> sound.remove(file.name()));
-        List<ArchivedSegment> listed = new ArrayList<>(state.listed());
+        listed = new ArrayList<>(state.listed());
         for (ArchiveState.Day day : state.days()) {
             if (sound.contains(day.part().name())) {
                 listed.addAll(Days.read(store, day));
@@ -39,6 +41,13 @@ public final class SoundCopies implements ArchivedRows {
                 held.put(segment.number(), segment);
             }
         }
+    }
+
+    /** In order, sound or not, but without those whose lines are lost too. */
+    public List<ArchivedSegment> listed() {
+        return listed.stream()
+                .sorted(Comparator.comparingLong(ArchivedSegment::number))
+                .toList();
     }
 
     @Override
@@ -54,10 +63,18 @@ public final class SoundCopies implements ArchivedRows {
 
     @Override
     public Reader open(long number) {
+        return format.open(held.containsKey(number) ? store : keptFiles, get(number));
+    }
+
+    public long firstStampMs(long segment) {
+        return get(segment).firstStampMs();
+    }
+
+    private ArchivedSegment get(long number) {
         ArchivedSegment segment = held.getOrDefault(number, kept.get(number));
         if (segment == null) {
             throw new DamagedFileException("archive segment " + number, "it is not on this replica");
         }
-        return format.open(held.containsKey(number) ? store : keptFiles, segment);
+        return segment;
     }
 }

@@ -9,7 +9,6 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,9 @@ public interface IdIndex extends AutoCloseable {
     interface Factory {
         /** Starts from an {@link IdCheckpoint#state}, or empty. */
         IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state);
+
+        /** The state of an index that knows nothing before this segment, which starts at this position. */
+        byte[] stateBefore(long segment, long position);
 
         /**
          * Writes lost files of a checkpoint again, byte for byte, from the archive. No index may be open on the store.
@@ -97,7 +99,7 @@ public interface IdIndex extends AutoCloseable {
      * Captures the index as it is now; the open segment must be empty. Run the result off the loop, while the index goes
      * on: it writes the locators that are still unwritten, and takes their ids into the table. It may also be dropped without being run.
      */
-    Callable<IdCheckpoint> checkpoint();
+    Supplier<IdCheckpoint> checkpoint();
 
     /** Deletes the files that only checkpoints before this one, which is now durable, had named. */
     void checkpointSaved(IdCheckpoint checkpoint);

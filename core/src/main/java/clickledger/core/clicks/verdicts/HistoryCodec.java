@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a {@link VerdictHistory}: a zero, its stamp, then the clicks, the keys and the verdicts to tell, each
- * list after its length. Times are stored as ages and positions as steps, which are short. A {@link Version1History}
+ * list after its length. Times are stored as ages and positions as steps, which are short. One of {@link Version1Codec version 1}
  * starts with its stamp, which is never zero.
  */
 final class HistoryCodec {
@@ -31,28 +31,26 @@ final class HistoryCodec {
 
     private HistoryCodec() {}
 
-    static byte[] encode(History history, long stampMs) {
-        return switch (history) {
-            case Version1History old -> Version1Codec.encode(old, stampMs);
-            case VerdictHistory current -> new Writer(current, stampMs).write();
-        };
+    static byte[] encode(VerdictHistory history, long stampMs) {
+        return new Writer(history, stampMs).write();
     }
 
-    /** Null if there is none. One that has outlived the store's retention is none, whether or not its file is gone yet. */
-    static @Nullable History decode(String clickId, byte @Nullable [] stored, long nowMs) {
+    /** A history that has outlived the store's retention reads as empty, whether or not its file is gone yet. */
+    static VerdictHistory decode(byte @Nullable [] stored, long nowMs) {
         if (stored == null) {
-            return null;
+            return new VerdictHistory();
         }
-        if (stored[0] != 0) {
-            return Version1Codec.decode(clickId, stored, nowMs);
-        }
-        ByteReader in = new ByteReader(stored, 1, stored.length);
+        boolean isVersion1 = stored[0] != 0;
+        ByteReader in = new ByteReader(stored, isVersion1 ? 0 : 1, stored.length);
         long stampMs = in.readSigned();
-        return nowMs - stampMs > VerdictStore.RETENTION_MS ? null : new Reader(in, stampMs).read();
+        if (nowMs - stampMs > VerdictStore.RETENTION_MS) {
+            return new VerdictHistory();
+        }
+        return isVersion1 ? new Version1Codec(in, stampMs).read() : new Reader(in, stampMs).read();
     }
 
-    static void writeAgeOf(ByteWriter out, long timeMs, long stampMs) {
-        out.writeUnsigned(timeMs == VerdictKey.NEVER ? 0 : 1 + stampMs - timeMs);
+    static Charge readCharge(ByteReader in, long stampMs) {
+        return new Charge(in.readUnsigned(), in.readUnsigned(), stampMs - in.readSigned(), in.readUnsigned());
     }
 
     static long readAge(ByteReader in, long stampMs) {
@@ -147,7 +145,7 @@ final class HistoryCodec {
         }
 
         private void writeAge(long timeMs) {
-            writeAgeOf(out, timeMs, stampMs);
+            out.writeUnsigned(timeMs == VerdictKey.NEVER ? 0 : 1 + stampMs - timeMs);
         }
     }
 
@@ -165,8 +163,7 @@ final class HistoryCodec {
             VerdictHistory history = new VerdictHistory();
             history.shedMs = readAge(in, stampMs);
             for (long left = in.readUnsigned(); left > 0; left--) {
-                clicks.add(
-                        new Charge(in.readUnsigned(), in.readUnsigned(), stampMs - in.readSigned(), in.readUnsigned()));
+                clicks.add(readCharge(in, stampMs));
                 long voids = in.readUnsigned();
                 if (voids > 0) {
                     history.standing.put(clicks.getLast(), voids);

@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
  * The verdicts on one click id, and the rules that decide what the next one does. It is read and written whole for each
  * verdict, so it holds no text, and each of its parts has a bound.
  */
-final class VerdictHistory implements History {
+final class VerdictHistory {
     /** Repeats and rejected verdicts may fill half of it, so that they don't hide a later change. */
     static final int MAX_TOLD = 200;
 
@@ -44,10 +44,10 @@ final class VerdictHistory implements History {
     }
 
     ItemStatus addVoid(VerdictKey key, Verdict verdict, Moment now, List<Candidate> candidates, VoidChanges changes) {
-        if (key.holdsVoidAt(now.stampMs())) {
+        if (isHeld(key.lastVoidMs, verdict, now)) {
             return tell(now, repeatVoid(key, verdict, now.stampMs()), false);
         }
-        boolean retracted = key.holdsRetractionAt(now.stampMs());
+        boolean retracted = isHeld(key.lastRetractionMs, verdict, now);
         List<Charge> named = retracted ? List.of() : Candidate.named(verdict, now.stampMs(), candidates);
         if (named.size() > 1) {
             return tell(now, ItemStatus.AMBIGUOUS, false);
@@ -57,11 +57,11 @@ final class VerdictHistory implements History {
         key.voidPosition = now.position();
         key.eventTimeMs = verdict.eventTimeMs();
         key.advertiserId = verdict.advertiserId();
-        key.takesAnyClick = false;
+        key.takesAnyClick = isVersion1(verdict);
         key.click = null;
         if (retracted) {
             key.state = State.WITHDRAWN;
-            return tell(now, ItemStatus.RETRACTED, false);
+            return tell(now, isVersion1(verdict) ? ItemStatus.ACCEPTED : ItemStatus.RETRACTED, false);
         }
         if (named.isEmpty()) {
             key.state = State.WAITING;
@@ -74,6 +74,10 @@ final class VerdictHistory implements History {
     }
 
     private static ItemStatus repeatVoid(VerdictKey key, Verdict verdict, long stampMs) {
+        if (isVersion1(verdict)) {
+            key.lastVoidMs = stampMs;
+            return ItemStatus.DUPLICATE;
+        }
         if (!Objects.equals(key.eventTimeMs, verdict.eventTimeMs())) {
             return ItemStatus.OTHER_TIME;
         }
@@ -88,12 +92,12 @@ final class VerdictHistory implements History {
         };
     }
 
-    ItemStatus addRetraction(VerdictKey key, Moment now, VoidChanges changes) {
-        boolean duplicate = key.holdsRetractionAt(now.stampMs());
+    ItemStatus addRetraction(VerdictKey key, Verdict verdict, Moment now, VoidChanges changes) {
+        boolean duplicate = isHeld(key.lastRetractionMs, verdict, now);
         key.lastRetractionMs = now.stampMs();
         if (duplicate) {
             boolean withdrew = key.holdsVoidAt(now.stampMs()) && key.state == State.WITHDRAWN;
-            return tell(now, withdrew ? ItemStatus.DUPLICATE : ItemStatus.UNMATCHED, false);
+            return tell(now, withdrew || isVersion1(verdict) ? ItemStatus.DUPLICATE : ItemStatus.UNMATCHED, false);
         }
         if (!key.isRetractableAt(now.stampMs())) {
             return tell(now, ItemStatus.PENDING, false);
@@ -108,8 +112,8 @@ final class VerdictHistory implements History {
         return tell(now, ItemStatus.ACCEPTED, true);
     }
 
-    @Override
-    public boolean addAttempt(Charge attempt, boolean isClick, Moment now, VoidChanges changes) {
+    /** Lets waiting voids take the click of a valid attempt, and tells whether the history changed. */
+    boolean addAttempt(Charge attempt, boolean isClick, Moment now, VoidChanges changes) {
         boolean changed = false;
         for (VerdictKey key : keys.values()) {
             if (key.isWaitingAt(now.stampMs())) {
@@ -129,17 +133,12 @@ final class VerdictHistory implements History {
         return changed;
     }
 
-    @Override
-    public long waitingSinceMs() {
+    /** The stamp of the latest void that has found no click, or {@link VerdictStore#NOT_WAITING}. */
+    long waitingSinceMs() {
         return keys.values().stream()
                 .filter(key -> key.state == State.WAITING)
                 .mapToLong(key -> key.voidMs)
                 .reduce(VerdictStore.NOT_WAITING, Math::max);
-    }
-
-    @Override
-    public VerdictHistory upgraded() {
-        return this;
     }
 
     /** Forgets what no rule or reader can ask for any more, and gives up the keys that are to be stored apart. */
@@ -159,6 +158,14 @@ final class VerdictHistory implements History {
             shedMs = stampMs;
         }
         return shed;
+    }
+
+    private static boolean isHeld(long lastMs, Verdict verdict, Moment now) {
+        return now.stampMs() - lastMs <= (isVersion1(verdict) ? ClickRules.VERDICT_REACH_MS : ClickRules.KEY_MEMORY_MS);
+    }
+
+    private static boolean isVersion1(Verdict verdict) {
+        return verdict.rulesVersion() == 1;
     }
 
     private void stand(VerdictKey key, Charge click, Moment now, VoidChanges changes) {

@@ -1,9 +1,12 @@
 package clickledger.core.clicks.verdicts;
 
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ReplicaContext;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +21,35 @@ public interface VerdictStore {
     /** The {@code waitingSinceMs} of an id that has no waiting void. */
     long NOT_WAITING = -1;
 
-    /** Opens a store from the state that {@link #flush} gave, or an empty one. */
-    interface Opener {
+    /** Opens stores. */
+    interface Factory {
+        /** Starts from the state that {@link #flush} gave, or empty. */
         VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs);
+
+        /** Begins to make the lost files of a state again. No store may be open on the files. Null if none is its own. */
+        @Nullable
+        Rebuild rebuild(ClusterSpec spec, FileStore files, byte[] state, List<FileRef> lost);
     }
+
+    /** Takes what was in lost files from a replay of the log. It blocks. */
+    interface Rebuild extends AutoCloseable {
+        /** The stamp of the first put that is lost. */
+        long oldestMs();
+
+        /** An empty store, for the replay to fill. */
+        VerdictStore scratch();
+
+        /** Tells it that all rows before this stamp are replayed, and whether it needs later ones. */
+        boolean reached(long stampMs);
+
+        Rebuilt finish();
+
+        @Override
+        void close();
+    }
+
+    /** A state with other files in place of the lost ones. Their bytes differ, and what is read from them doesn't. */
+    record Rebuilt(byte[] state, Map<FileRef, FileRef> replacements) {}
 
     /** What a checkpoint holds of the store. */
     record Flushed(byte[] state, List<FileRef> files) {}

@@ -1,5 +1,6 @@
 package clickledger.core.clicks.verdicts;
 
+import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.io.Sha256;
@@ -15,31 +16,21 @@ import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Applies verdicts, and valid attempts, to the histories in a {@link VerdictStore}. It is deterministic. */
 public final class Verdicts {
     /** Bounds the memory of one log entry, and still lets many rows of one id share a decoding. */
     private static final int MAX_OPEN_HISTORIES = 64;
 
-    /** A decoded history, which is null while the id has none. */
+    /** A history while it is decoded. */
     private static final class Open {
+        final VerdictHistory history;
         final long storedWaitingSinceMs;
-
-        @Nullable
-        History history;
-
         boolean changed;
 
-        Open(@Nullable History history) {
+        Open(VerdictHistory history) {
             this.history = history;
-            storedWaitingSinceMs = history == null ? VerdictStore.NOT_WAITING : history.waitingSinceMs();
-        }
-
-        VerdictHistory upgrade() {
-            VerdictHistory upgraded = history == null ? new VerdictHistory() : history.upgraded();
-            history = upgraded;
-            return upgraded;
+            storedWaitingSinceMs = history.waitingSinceMs();
         }
     }
 
@@ -63,17 +54,13 @@ public final class Verdicts {
         }
 
         public long waitingVoids(String clickId) {
-            return read(clickId).keys.values().stream()
+            return load(clickId, stampMs).keys.values().stream()
                     .filter(key -> key.isWaitingAt(stampMs))
                     .count();
         }
 
         private VerdictKey keyOf(Verdict verdict) {
-            return key(read(verdict.clickId()), verdict, stampMs);
-        }
-
-        private VerdictHistory read(String clickId) {
-            return new Open(HistoryCodec.decode(clickId, store.get(clickId), stampMs)).upgrade();
+            return key(load(verdict.clickId(), stampMs), verdict, stampMs);
         }
     }
 
@@ -92,21 +79,11 @@ public final class Verdicts {
     public ItemStatus add(Verdict verdict, Moment now, List<Candidate> candidates) {
         Open id = open(verdict.clickId(), now.stampMs());
         id.changed = true;
-        if (verdict.rulesVersion() == 1 && id.history == null) {
-            id.history = new Version1History();
-        }
-        if (verdict.rulesVersion() == 1 && id.history instanceof Version1History old) {
-            return old.add(
-                    verdict,
-                    now,
-                    candidates.isEmpty() ? null : candidates.getFirst().click(),
-                    changes);
-        }
-        VerdictHistory history = id.upgrade();
+        VerdictHistory history = id.history;
         VerdictKey key = key(history, verdict, now.stampMs());
         return switch (verdict.action()) {
             case VOID -> history.addVoid(key, verdict, now, candidates, changes);
-            case RETRACT -> history.addRetraction(key, now, changes);
+            case RETRACT -> history.addRetraction(key, verdict, now, changes);
         };
     }
 
@@ -137,11 +114,7 @@ public final class Verdicts {
     public Function<String, VerdictStory> reader(long stampMs) {
         VerdictStore.Reader reader = store.reader();
         return clickId -> {
-            History stored = HistoryCodec.decode(clickId, reader.get(clickId), stampMs);
-            if (stored == null) {
-                return VerdictStory.NONE;
-            }
-            VerdictHistory history = stored.upgraded();
+            VerdictHistory history = HistoryCodec.decode(reader.get(clickId), stampMs);
             return new VerdictStory(List.copyOf(history.told), List.copyOf(history.standing.keySet()));
         };
     }
@@ -151,8 +124,7 @@ public final class Verdicts {
             Open id = open(ClickIds.unpack(rows.array(), rows.start(row)), now.stampMs());
             Charge attempt =
                     new Charge(rows.advertiserId(row), rows.adId(row), rows.eventTimeMs(row), rows.costMicros(row));
-            id.changed |=
-                    id.history != null && id.history.addAttempt(attempt, status == ItemStatus.ACCEPTED, now, changes);
+            id.changed |= id.history.addAttempt(attempt, status == ItemStatus.ACCEPTED, now, changes);
         }
     }
 
@@ -160,40 +132,35 @@ public final class Verdicts {
         if (open.size() > MAX_OPEN_HISTORIES) {
             closeOldest(stampMs);
         }
-        return open.computeIfAbsent(clickId, _ -> new Open(HistoryCodec.decode(clickId, store.get(clickId), stampMs)));
+        return open.computeIfAbsent(clickId, _ -> new Open(load(clickId, stampMs)));
     }
 
     private void closeOldest(long stampMs) {
         Map.Entry<String, Open> oldest = open.pollFirstEntry();
         Open id = oldest.getValue();
-        if (!id.changed || id.history == null) {
-            return;
-        }
-        if (id.history instanceof VerdictHistory history) {
-            history.shedKeys(stampMs).forEach((keyId, key) -> {
+        if (id.changed) {
+            id.history.shedKeys(stampMs).forEach((keyId, key) -> {
                 VerdictHistory alone = new VerdictHistory();
                 alone.keys.put(keyId, key);
-                byte[] value = HistoryCodec.encode(alone, stampMs);
-                store.put(
-                        shedName(oldest.getKey(), keyId),
-                        value,
-                        stampMs,
-                        VerdictStore.NOT_WAITING,
-                        VerdictStore.NOT_WAITING);
+                put(shedName(oldest.getKey(), keyId), alone, stampMs, NOT_WAITING, NOT_WAITING);
             });
+            put(oldest.getKey(), id.history, stampMs, id.storedWaitingSinceMs, id.history.waitingSinceMs());
         }
-        byte[] value = HistoryCodec.encode(id.history, stampMs);
-        store.put(oldest.getKey(), value, stampMs, id.storedWaitingSinceMs, id.history.waitingSinceMs());
+    }
+
+    private VerdictHistory load(String name, long stampMs) {
+        return HistoryCodec.decode(store.get(name), stampMs);
+    }
+
+    private void put(String name, VerdictHistory history, long stampMs, long waitedSinceMs, long waitingSinceMs) {
+        store.put(name, HistoryCodec.encode(history, stampMs), stampMs, waitedSinceMs, waitingSinceMs);
     }
 
     /** Brings the verdict's key into the history: from where it was shed to, or else a new one. */
     private VerdictKey key(VerdictHistory history, Verdict verdict, long stampMs) {
         UUID keyId = VerdictKey.idOf(verdict.verdictId());
         if (!history.keys.containsKey(keyId) && stampMs - history.shedMs <= ClickRules.KEY_MEMORY_MS) {
-            String name = shedName(verdict.clickId(), keyId);
-            if (HistoryCodec.decode(name, store.get(name), stampMs) instanceof VerdictHistory alone) {
-                history.keys.putAll(alone.keys);
-            }
+            history.keys.putAll(load(shedName(verdict.clickId(), keyId), stampMs).keys);
         }
         return history.key(keyId);
     }

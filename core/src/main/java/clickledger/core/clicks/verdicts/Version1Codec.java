@@ -1,23 +1,17 @@
 package clickledger.core.clicks.verdicts;
 
 import static clickledger.core.clicks.verdicts.HistoryCodec.readAge;
-import static clickledger.core.clicks.verdicts.HistoryCodec.writeAgeOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.clicks.verdicts.Version1History.Told;
+import clickledger.core.clicks.verdicts.VerdictKey.State;
 import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The stored form of a {@link Version1History}: its stamp, then the void clicks, the keys and the verdicts to tell,
- * each list after its length. Times are stored as ages, which are short.
+ * Reads a history as release 0.2.0 stored it: after its stamp, the void clicks, the keys and the first verdicts with their
+ * text. Runs are immutable and last two months, so each history is translated when it is read, and none ahead of that.
  */
 final class Version1Codec {
     private static final int RETRACTION = 1;
@@ -28,119 +22,84 @@ final class Version1Codec {
     private static final int HAS_FOUND = 1 << 6;
 
     /** A key's void is in one of these states, or else keeps void the click whose number is added to the last. */
-    private static final int IDLE = 0;
-
     private static final int WAITING = 1;
+
     private static final int FIRST_TARGET = 2;
 
-    private Version1Codec() {}
+    private final ByteReader in;
+    private final long stampMs;
+    private final VerdictHistory history = new VerdictHistory();
+    private final List<Charge> clicks = new ArrayList<>();
+    private final List<VerdictKey> keys = new ArrayList<>();
 
-    static byte[] encode(Version1History history, long stampMs) {
-        ByteWriter out = new ByteWriter(128);
-        out.writeSigned(stampMs);
-        out.writeUnsigned(history.standing.size());
-        history.standing.forEach((click, voids) -> {
-            out.writeUnsigned(click.advertiserId());
-            out.writeUnsigned(click.adId());
-            out.writeSigned(stampMs - click.eventTimeMs());
-            out.writeUnsigned(click.costMicros());
-            out.writeUnsigned(voids);
-        });
-        List<Charge> clicks = List.copyOf(history.standing.keySet());
-        Map<String, Integer> keyNumbers = new HashMap<>();
-        out.writeUnsigned(history.keys.size());
-        history.keys.forEach((verdictId, key) -> {
-            keyNumbers.put(verdictId, keyNumbers.size());
-            writeText(out, verdictId);
-            writeAgeOf(out, key.lastVoidMs, stampMs);
-            writeAgeOf(out, key.lastRetractionMs, stampMs);
-            writeAgeOf(out, key.voidMs, stampMs);
-            int idle = key.waiting ? WAITING : IDLE;
-            out.writeUnsigned(key.target == null ? idle : FIRST_TARGET + clicks.indexOf(key.target));
-        });
-        out.writeUnsigned(history.told.size());
-        for (Told told : history.told) {
-            out.writeUnsigned(keyNumbers.getOrDefault(told.verdict().verdictId(), 0));
-            writeTold(out, told, stampMs);
-        }
-        return out.toArray();
+    Version1Codec(ByteReader in, long stampMs) {
+        this.in = in;
+        this.stampMs = stampMs;
     }
 
-    static @Nullable Version1History decode(String clickId, byte[] stored, long nowMs) {
-        Version1History history = new Version1History();
-        ByteReader in = new ByteReader(stored);
-        long stampMs = in.readSigned();
-        if (nowMs - stampMs > VerdictStore.RETENTION_MS) {
-            return null;
+    VerdictHistory read() {
+        for (long left = in.readUnsigned(); left > 0; left--) {
+            clicks.add(HistoryCodec.readCharge(in, stampMs));
+            history.standing.put(clicks.getLast(), in.readUnsigned());
         }
         for (long left = in.readUnsigned(); left > 0; left--) {
-            Charge click =
-                    new Charge(in.readUnsigned(), in.readUnsigned(), stampMs - in.readSigned(), in.readUnsigned());
-            history.standing.put(click, in.readUnsigned());
+            readKey();
         }
-        List<Charge> clicks = List.copyOf(history.standing.keySet());
-        List<String> verdictIds = new ArrayList<>();
-        for (long left = in.readUnsigned(); left > 0; left--) {
-            verdictIds.add(readText(in));
-            Version1History.Key key = new Version1History.Key();
-            key.lastVoidMs = readAge(in, stampMs);
-            key.lastRetractionMs = readAge(in, stampMs);
-            key.voidMs = readAge(in, stampMs);
-            int state = (int) in.readUnsigned();
-            key.waiting = state == WAITING;
-            key.target = state < FIRST_TARGET ? null : clicks.get(state - FIRST_TARGET);
-            history.keys.put(verdictIds.getLast(), key);
-        }
-        for (long left = in.readUnsigned(); left > 0; left--) {
-            history.told.add(readTold(in, verdictIds.get((int) in.readUnsigned()), clickId, stampMs));
+        long told = in.readUnsigned();
+        int[] latestVoids = new int[keys.size()];
+        for (int place = 0; place < told; place++) {
+            readTold(latestVoids);
         }
         return history;
     }
 
-    private static void writeTold(ByteWriter out, Told told, long stampMs) {
-        Verdict verdict = told.verdict();
-        String reason = verdict.reason();
-        Long eventTimeMs = verdict.eventTimeMs();
-        out.writeByte((verdict.action() == Verdict.Action.RETRACT ? RETRACTION : 0)
-                | (reason == null ? 0 : HAS_REASON)
-                | (eventTimeMs == null ? 0 : HAS_EVENT_TIME)
-                | (told.foundMs() == null ? 0 : HAS_FOUND)
-                | told.status().code() << STATUS_SHIFT);
-        if (reason != null) {
-            writeText(out, reason);
-        }
-        if (eventTimeMs != null) {
-            out.writeSigned(stampMs - eventTimeMs);
-        }
-        writeText(out, verdict.author());
-        writeAgeOf(out, told.stampMs(), stampMs);
-        out.writeUnsigned(told.position());
-        if (told.foundMs() != null) {
-            out.writeSigned(stampMs - told.foundMs());
-        }
+    private void readKey() {
+        VerdictKey key = history.key(VerdictKey.idOf(readText()));
+        key.lastVoidMs = readAge(in, stampMs);
+        key.lastRetractionMs = readAge(in, stampMs);
+        key.voidMs = readAge(in, stampMs);
+        key.takesAnyClick = true;
+        int state = (int) in.readUnsigned();
+        key.state = state == WAITING ? State.WAITING : state < FIRST_TARGET ? State.WITHDRAWN : State.STANDING;
+        key.click = state < FIRST_TARGET ? null : clicks.get(state - FIRST_TARGET);
+        keys.add(key);
     }
 
-    private static Told readTold(ByteReader in, String verdictId, String clickId, long stampMs) {
+    /** {@code latestVoids} has for each key the place of its latest void that was no duplicate. */
+    private void readTold(int[] latestVoids) {
+        int number = (int) in.readUnsigned();
         int flags = in.readByte();
-        Verdict.Action action = (flags & RETRACTION) == 0 ? Verdict.Action.VOID : Verdict.Action.RETRACT;
-        String reason = (flags & HAS_REASON) == 0 ? null : readText(in);
+        if ((flags & HAS_REASON) != 0) {
+            readText();
+        }
         Long eventTimeMs = (flags & HAS_EVENT_TIME) == 0 ? null : stampMs - in.readSigned();
-        Verdict verdict = new Verdict(verdictId, clickId, action, reason, eventTimeMs, readText(in), null, null, 1);
-        return new Told(
-                verdict,
-                readAge(in, stampMs),
-                in.readUnsigned(),
-                ItemStatus.of(flags >> STATUS_SHIFT & STATUS_MASK),
-                (flags & HAS_FOUND) == 0 ? null : stampMs - in.readSigned());
+        readText();
+        long storedMs = readAge(in, stampMs);
+        Moment stored = new Moment(in.readUnsigned(), storedMs);
+        Charge click = (flags & HAS_FOUND) == 0 ? null : chargeAt(stampMs - in.readSigned());
+        ItemStatus status = ItemStatus.of(flags >> STATUS_SHIFT & STATUS_MASK);
+        boolean isFreshVoid = (flags & RETRACTION) == 0 && status != ItemStatus.DUPLICATE;
+        if (isFreshVoid) {
+            latestVoids[number] = history.told.size();
+            keys.get(number).voidPosition = stored.position();
+            keys.get(number).eventTimeMs = eventTimeMs;
+        } else if (status == ItemStatus.ACCEPTED) {
+            history.told.set(
+                    latestVoids[number], history.told.get(latestVoids[number]).withdrawnAt(stored));
+        }
+        boolean waited = isFreshVoid && status == ItemStatus.PENDING;
+        history.told.add(new ToldVerdict(stored, status, click, click == null ? null : stored, null, waited));
     }
 
-    private static void writeText(ByteWriter out, String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        out.writeUnsigned(bytes.length);
-        out.write(bytes, 0, bytes.length);
+    /** Of a click that is no longer void, only the event time was kept. No advertiser has the id 0. */
+    private Charge chargeAt(long eventTimeMs) {
+        return clicks.stream()
+                .filter(click -> click.eventTimeMs() == eventTimeMs)
+                .findAny()
+                .orElse(new Charge(0, 0, eventTimeMs, 0));
     }
 
-    private static String readText(ByteReader in) {
+    private String readText() {
         int length = (int) in.readUnsigned();
         in.seek(in.position() + length);
         return new String(in.array(), in.position() - length, length, UTF_8);

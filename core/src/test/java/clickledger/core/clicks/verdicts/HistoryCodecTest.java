@@ -21,18 +21,9 @@ class HistoryCodecTest implements VoidChanges {
     private static final long STAMP_MS = 1_799_150_400_000L;
     private static final Charge CLICK = new Charge(17, 4211, STAMP_MS - 900, 250_000);
 
-    /** The sizes of these bytes told release 0.2.0 where to end a segment. */
     @Test
-    void aHistoryOfVersion1IsWrittenAsItWasRead() {
-        byte[] stored = bytes(VERSION_1);
-        assertThat(HistoryCodec.encode(HistoryCodec.decode("c1", stored, STAMP_MS), STAMP_MS))
-                .isEqualTo(stored);
-    }
-
-    @Test
-    void aHistoryOfVersion1KeepsItsVoidsWhenUpgraded() {
-        VerdictHistory history =
-                HistoryCodec.decode("c1", bytes(VERSION_1), STAMP_MS).upgraded();
+    void aHistoryOfVersion1KeepsItsVoids() {
+        VerdictHistory history = HistoryCodec.decode(bytes(VERSION_1), STAMP_MS);
 
         assertThat(history.standing).containsOnlyKeys(CLICK);
         assertThat(history.keys.values())
@@ -45,17 +36,17 @@ class HistoryCodecTest implements VoidChanges {
     void aHistoryOfVersion2StaysReadable() {
         assertThat(HexFormat.of().formatHex(HistoryCodec.encode(history(), STAMP_MS)))
                 .isEqualTo(VERSION_2.replace("\n", ""));
-        assertThat(HistoryCodec.decode("c1", bytes(VERSION_2), STAMP_MS))
+        assertThat(HistoryCodec.decode(bytes(VERSION_2), STAMP_MS))
                 .usingRecursiveComparison()
                 .isEqualTo(history());
     }
 
     @Test
-    void aHistoryPastItsRetentionIsNone() {
+    void aHistoryPastItsRetentionReadsAsEmpty() {
         long lastMs = STAMP_MS + VerdictStore.RETENTION_MS;
         for (byte[] stored : List.of(bytes(VERSION_1), bytes(VERSION_2))) {
-            assertThat(HistoryCodec.decode("c1", stored, lastMs)).isNotNull();
-            assertThat(HistoryCodec.decode("c1", stored, lastMs + 1)).isNull();
+            assertThat(HistoryCodec.decode(stored, lastMs).keys).isNotEmpty();
+            assertThat(HistoryCodec.decode(stored, lastMs + 1).keys).isEmpty();
         }
     }
 
@@ -69,7 +60,7 @@ class HistoryCodecTest implements VoidChanges {
         history.addAttempt(CLICK, true, new Moment(41, STAMP_MS - 5), this);
         VerdictKey stands = history.key(VerdictKey.idOf("stands"));
         history.addVoid(stands, timeless, new Moment(42, STAMP_MS - 2), List.of(new Candidate(CLICK, 0)), this);
-        history.addRetraction(waits, new Moment(43, STAMP_MS), this);
+        history.addRetraction(waits, timed, new Moment(43, STAMP_MS), this);
         return history;
     }
 

@@ -1,19 +1,17 @@
-package clickledger.storage.ids;
+package clickledger.core.io;
 
-import clickledger.core.io.FileRef;
-import clickledger.core.io.FileStore;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Lets an index read a store's files and write its own beside them, without replacing or deleting any. One thread only. */
-final class ScratchStore implements FileStore, AutoCloseable {
+/** Lets a replay read a store's files and write its own beside them, without replacing or deleting any. One thread only. */
+public final class ScratchStore implements FileStore, AutoCloseable {
     private static final int COPY_BYTES = 1 << 20;
 
     private final FileStore store;
     private final Set<String> written = new HashSet<>();
 
-    ScratchStore(FileStore store) {
+    public ScratchStore(FileStore store) {
         this.store = store;
     }
 
@@ -58,7 +56,7 @@ final class ScratchStore implements FileStore, AutoCloseable {
     }
 
     /** Copies a file that was written here over the store's own of that name. */
-    void publish(FileRef file) {
+    public void publish(FileRef file) {
         try (Sink sink = store.create(file.name())) {
             byte[] chunk = new byte[(int) Math.min(COPY_BYTES, file.sizeBytes())];
             for (long at = 0; at < file.sizeBytes(); at += chunk.length) {
@@ -75,7 +73,7 @@ final class ScratchStore implements FileStore, AutoCloseable {
         list().forEach(this::delete);
     }
 
-    /** The name keeps the index's prefix, so what a crash leaves behind is deleted as an orphan. */
+    /** The name keeps its owner's prefix, so what a crash leaves behind is deleted as an orphan. */
     private static String scratchName(String name) {
         return name + ".scratch";
     }

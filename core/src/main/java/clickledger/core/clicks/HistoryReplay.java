@@ -1,0 +1,98 @@
+package clickledger.core.clicks;
+
+import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.SoundCopies;
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.SegmentReplay;
+import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.clicks.verdicts.Candidate;
+import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.Moment;
+import clickledger.core.clicks.verdicts.VerdictStore;
+import clickledger.core.clicks.verdicts.Verdicts;
+import clickledger.core.clicks.verdicts.VoidChanges;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.ScratchStore;
+import clickledger.core.model.AttemptColumns;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Verdict;
+import java.util.List;
+import java.util.Map;
+
+/** Judges archived rows again, by the code that judged them first, to make lost verdict histories. It blocks. */
+final class HistoryReplay implements SegmentReplay.Listener, VoidChanges {
+    /** A retraction's void, that void's key and its click each lie up to two months further back. */
+    private static final long LEAD_IN_MS = 3 * ClickRules.KEY_MEMORY_MS;
+
+    private final IdIndex ids;
+    private final Verdicts verdicts;
+    private final AttemptStatuses statuses = new AttemptStatuses();
+    private final Tally unread = new Tally(ClickShardStatus.Counters.ZERO);
+
+    private HistoryReplay(IdIndex ids, VerdictStore scratch) {
+        this.ids = ids;
+        verdicts = new Verdicts(scratch, this);
+    }
+
+    /**
+     * Replays as much as the rebuild needs of the rows before {@code endPosition}.
+     *
+     * @throws DamagedFileException if the archive lacks some of them
+     */
+    static VerdictStore.Rebuilt run(
+            VerdictStore.Rebuild rebuild,
+            IdIndex.Factory indexes,
+            ClusterSpec spec,
+            FileStore files,
+            SoundCopies archive,
+            long endPosition) {
+        List<ArchivedSegment> listed = archive.listed();
+        long fromMs = rebuild.oldestMs() - LEAD_IN_MS;
+        byte[] start = listed.reversed().stream()
+                .filter(segment -> segment.lastStampMs() < fromMs)
+                .findFirst()
+                .map(before -> indexes.stateBefore(before.number() + 1, before.endPosition()))
+                .orElse(null);
+        try (ScratchStore scratch = new ScratchStore(files);
+                IdIndex ids = indexes.open(spec, scratch, archive, start)) {
+            HistoryReplay replay = new HistoryReplay(ids, rebuild.scratch());
+            while (ids.nextPosition() < endPosition && rebuild.reached(archive.firstStampMs(ids.openSegment()))) {
+                ids.checkpointSaved(SegmentReplay.replay(archive, ids, replay));
+            }
+        }
+        return rebuild.finish();
+    }
+
+    @Override
+    public void attempts(AttemptColumns rows, int[] duplicates, long position, long stampMs) {
+        statuses.start();
+        statuses.judge(rows, duplicates, stampMs, unread);
+        verdicts.addAttempts(rows, statuses::of, new Moment(position, stampMs));
+    }
+
+    @Override
+    public void verdicts(List<VerdictRow> rows) {
+        long stampMs = rows.getFirst().stampMs();
+        List<Verdict> given = rows.stream().map(VerdictRow::verdict).toList();
+        VoidLookups.Result found = new VoidLookups.Search(ids, given, Map.of(), stampMs).finish();
+        Writes.VerdictGroup group = new Writes.VerdictGroup(given, stampMs, Writes.Found.of(found.candidates()));
+        List<List<Candidate>> candidates = Writes.Found.byIndex(
+                new EntryVoids(id -> ids.find(id, stampMs), stampMs)
+                        .find(List.of(group), ids, () -> new AttemptRows(new byte[0])),
+                given.size());
+        for (int i = 0; i < given.size(); i++) {
+            verdicts.add(given.get(i), new Moment(rows.get(i).position(), stampMs), candidates.get(i));
+        }
+        verdicts.commit(stampMs);
+    }
+
+    /** The ledger has had these changes already. */
+    @Override
+    public void voided(Charge click) {}
+
+    @Override
+    public void reinstated(Charge click) {}
+}

@@ -1,0 +1,54 @@
+package clickledger.storage.clicks;
+
+import static clickledger.storage.clicks.LoneShard.START_MS;
+import static clickledger.storage.clicks.Samples.click;
+import static clickledger.storage.clicks.Samples.retractionOf;
+import static clickledger.storage.clicks.Samples.voidOf;
+import static clickledger.testkit.CountingModel.DAY_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.model.ItemStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A click shard loses runs of verdict histories that no other replica has. The property test loses random ones. */
+class LostHistoriesTest {
+    private final LoneShard shard = LoneShard.onManualClock();
+
+    @Test
+    void aVoidIsStillRetractedAfterItsClickHasLeftTheIndex() {
+        shard.store(click("ancient", START_MS));
+        long clickMs = START_MS + 200 * DAY_MS;
+        moveTo(clickMs);
+        shard.store(click("c", clickMs));
+        moveTo(clickMs + 59 * DAY_MS);
+        shard.store(voidOf("v", "c", clickMs), voidOf("v", "unknown", null));
+        moveTo(clickMs + 70 * DAY_MS);
+
+        assertThat(shard.loseHistories(_ -> true)).isNotEmpty();
+
+        assertThat(shard.files().list()).noneMatch(name -> name.endsWith(".scratch"));
+        assertThat(shard.store(voidOf("v", "unknown", null), retractionOf("v", "c")))
+                .containsExactly(ItemStatus.UNMATCHED, ItemStatus.ACCEPTED);
+        assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    @Test
+    void withoutTheArchiveNothingIsMadeUp() {
+        shard.store(click("c", START_MS));
+        shard.store(voidOf("v", "c", null));
+        moveTo(START_MS + DAY_MS);
+        List<FileRef> lost = shard.checkpoint.files().stream()
+                .filter(file ->
+                        file.name().startsWith("histories-") || file.name().startsWith("verdicts-"))
+                .toList();
+
+        assertThat(shard.restore(lost)).isSameAs(shard.checkpoint);
+    }
+
+    private void moveTo(long stampMs) {
+        shard.advanceTo(stampMs);
+        shard.settle();
+    }
+}

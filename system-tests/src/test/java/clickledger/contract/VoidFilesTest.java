@@ -1,0 +1,211 @@
+package clickledger.contract;
+
+import static clickledger.contract.Api.click;
+import static clickledger.contract.Api.rows;
+import static clickledger.contract.Api.verdict;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.support.Command;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code clickledger void} does what its user meant, or fails and says why. Each test has advertisers of its own. */
+class VoidFilesTest {
+    private static final String FIRST = "2027-01-05T12:00:00Z";
+    private static final String RETRIED = "2027-01-05T13:00:00Z";
+    private static final String SECOND = "2027-01-06T18:00:00Z";
+    private static final String NOW = "2027-01-07T15:00:00Z";
+
+    @TempDir
+    static Path folder;
+
+    private static ManualCluster cluster;
+
+    @BeforeAll
+    static void storeThreeDays() throws IOException {
+        cluster = new ManualCluster(folder.resolve("cluster"), FIRST, Map.of());
+        storeAt(FIRST, 1, "reused");
+        storeAt(FIRST, 3, "old");
+        storeAt(FIRST, 4, "twice");
+        storeAt(FIRST, 5, "retried");
+        storeAt(RETRIED, 5, "retried");
+        storeAt(SECOND, 2, "reused");
+        storeAt(SECOND, 4, "twice");
+        storeAt(NOW, 6, "shared");
+        storeAt(NOW, 7, "shared", "own");
+        storeAt(NOW, 8, "a", "both", "b");
+        storeAt(NOW, 9, "again");
+        storeAt(NOW, 10, "former");
+        storeAt(NOW, 11, "api");
+        storeAt(NOW, 12, "kept");
+    }
+
+    /** The recount must find nothing to mend in any of it. */
+    @AfterAll
+    static void seal() {
+        try (ManualCluster ending = cluster) {
+            ending.setClock(Instant.parse("2027-01-09T07:00:00Z"));
+            for (String period : List.of("2027-01-07", "2027-01-08")) {
+                assertThat(ending.awaitSeal(period).at("/recount/adjustments").asInt(-1))
+                        .isZero();
+            }
+        }
+    }
+
+    @Test
+    void aTimeThatIsASecondOffCreditsTheFirstAdvertiser() throws IOException {
+        run("void", file("off.csv", "click_id,event_time", "reused,2027-01-05T12:00:01Z"))
+                .succeeded();
+        assertThat(List.of(clicksOf(1), clicksOf(2))).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aListingWithAConflictingDuplicateLeavesTheOtherAdvertiser() throws IOException {
+        Command voided = run("void", listing(7));
+        assertThat(voided.err()).contains("no click of advertiser 7");
+        assertThat(voided.exitCode()).isOne();
+        assertThat(List.of(clicksOf(6), clicksOf(7))).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void anOldClickWithNoTimeFailsEachTimeUntilTheFileIsMended() throws IOException {
+        for (int time = 0; time < 2; time++) {
+            Command voided = run("void", file("old.csv", "click_id", "old"));
+            assertThat(voided.err()).contains("old.csv:2: no click", "needs its event_time");
+            assertThat(voided.exitCode()).isOne();
+        }
+        run("void", file("old.csv", "click_id,event_time", "old," + FIRST)).succeeded();
+        assertThat(clicksOf(3)).isZero();
+    }
+
+    @Test
+    void bothClicksOfOneIdAreVoidedAndOneIsRetracted() throws IOException {
+        Path listing = Path.of(listing(4));
+        run("void", listing.toString()).succeeded();
+        assertThat(clicksOf(4)).isZero();
+
+        Files.write(listing, Files.readAllLines(listing).subList(0, 2));
+        run("void", "--retract", listing.toString()).succeeded();
+        assertThat(clicksOf(4)).isOne();
+    }
+
+    @Test
+    void theTimeOfARetryFindsItsClickTwoDaysLater() throws IOException {
+        run("void", file("retry.csv", "click_id,event_time", "retried," + RETRIED))
+                .succeeded();
+        assertThat(clicksOf(5)).isZero();
+    }
+
+    @Test
+    void filesWithOneNameAreRetractedApart() throws IOException {
+        run("void", file("a/suspects.csv", "click_id", "a", "both")).succeeded();
+        String other = file("b/suspects.csv", "click_id", "both", "b");
+        Command early = run("void", "--retract", other);
+        assertThat(early.err()).contains("no void of the last 60 days");
+        assertThat(early.exitCode()).isOne();
+
+        run("void", other).succeeded();
+        assertThat(clicksOf(8)).isZero();
+        run("void", "--retract", other).succeeded();
+        assertThat(clicksOf(8)).isOne();
+    }
+
+    @Test
+    void aRetractedFileIsVoidedAgainOnlyUnderANewId() throws IOException {
+        String file = file("again.csv", "click_id", "again");
+        run("void", file).succeeded();
+        run("void", "--retract", file).succeeded();
+        Command again = run("void", file);
+        assertThat(again.err()).contains("was retracted", "--verdict-id");
+        assertThat(again.exitCode()).isOne();
+
+        run("void", "--verdict-id=second-look", file).succeeded();
+        assertThat(clicksOf(9)).isZero();
+    }
+
+    @Test
+    void aFileThatWasVoidedUnderItsBareNameIsRetracted() throws IOException {
+        cluster.store("/v1/verdicts", List.of(verdict("former.csv", "former", "void")));
+        assertThat(clicksOf(10)).isZero();
+        run("void", "--retract", file("former.csv", "click_id,event_time", "former," + NOW))
+                .succeeded();
+        assertThat(clicksOf(10)).isOne();
+    }
+
+    @Test
+    void theApiSaysWhyAVoidDidNothing() {
+        Map<String, Object> mended = new HashMap<>(verdict("v", "api", "void"));
+        mended.put("event_time", NOW);
+        Api.Answer answer = cluster.node(1)
+                .post("/v1/verdicts", List.of(verdict("v", "api", "retract"), verdict("v", "api", "void"), mended));
+
+        assertThat(answer.status()).isEqualTo(422);
+        assertThat(answer.json().get("results").valueStream().skip(1).toList())
+                .satisfies(results -> assertThat(rows(List.copyOf(results), "status", "code"))
+                        .containsExactly("duplicate retracted", "rejected conflict"));
+        assertThat(answer.text()).contains("differs in its event_time");
+        assertThat(clicksOf(11)).isOne();
+    }
+
+    @Test
+    void aVoidOutlivesTheLossOfItsHistoryOnEveryNode() throws IOException {
+        String file = file("kept.csv", "click_id", "kept");
+        run("void", file).succeeded();
+        run("backup", "--out", folder.resolve("backup").toString()).succeeded();
+        cluster.local().kill();
+        try (Stream<Path> paths = Files.walk(cluster.local().directory())) {
+            List<Path> runs = paths.filter(path -> path.getFileName().toString().startsWith("histories-"))
+                    .toList();
+            assertThat(runs).isNotEmpty();
+            for (Path lost : runs) {
+                Files.delete(lost);
+            }
+        }
+        cluster.startAll();
+
+        assertThat(clicksOf(12)).isZero();
+        run("void", "--retract", file).succeeded();
+        assertThat(clicksOf(12)).isOne();
+    }
+
+    private static void storeAt(String time, long advertiser, String... clickIds) {
+        if (cluster.now().isBefore(Instant.parse(time))) {
+            cluster.setClock(Instant.parse(time));
+        }
+        cluster.store(
+                "/v1/clicks",
+                Stream.of(clickIds)
+                        .map(id -> click(id, advertiser, 7, time, 1000))
+                        .toList());
+    }
+
+    private static String listing(long advertiser) throws IOException {
+        Command listed = run(
+                "clicks", Long.toString(advertiser), "7", "--from=2027-01-05T00:00:00Z", "--to=2027-01-08T00:00:00Z");
+        return file("listing-" + advertiser + ".csv", listed.succeeded().out());
+    }
+
+    private static String file(String name, String... lines) throws IOException {
+        Files.createDirectories(folder.resolve(name).getParent());
+        return Files.write(folder.resolve(name), List.of(lines)).toString();
+    }
+
+    private static long clicksOf(long advertiser) {
+        cluster.publish();
+        return cluster.node(1).clicksOf(advertiser);
+    }
+
+    private static Command run(String... arguments) {
+        return Command.run(cluster.local().directory(), arguments);
+    }
+}
