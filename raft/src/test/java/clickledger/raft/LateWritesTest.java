@@ -188,6 +188,18 @@ class LateWritesTest {
     }
 
     @Test
+    void aCandidateThatStandsAgainBeforeItsSyncEndsWaitsForTheLaterBallot() {
+        story.deliver(List.of(new Letter(a.id(), b.id(), new Message.TakeOver(1))));
+        story.deliver(List.of(new Letter(c.id(), b.id(), new Message.TakeOver(2))));
+
+        b.sync(1);
+        assertThat(story.mail(b, c)).isEmpty();
+
+        b.sync();
+        assertThat(story.mail(b, c)).containsExactly(new Message.Vote(3, 0, 1));
+    }
+
+    @Test
     void aCrashThatKeepsOnlyATruncationLosesNothingCommitted() {
         story.propose(a, "lost");
         a.sync();

@@ -14,9 +14,9 @@ class RaftSearchTest {
         return asked != null
                 ? List.of(asked)
                 : List.of(
-                        "ABC>A 2 B B B 0 0",
+                        "ABC>A 2 AB B B 0 0",
                         "A>BC 2 AB - - 0 0",
-                        "ABC>ABD 1 - - - 0 0",
+                        "ABC>ABD 1 - ABCD ABCD 0 0",
                         "ABC 2 B B B 1 0 TRANSFERS",
                         "ABC 2 B C C 1 0",
                         "ABC 1 AB C C 0 0 FIRST_ELECTION",

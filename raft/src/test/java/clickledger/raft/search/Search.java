@@ -10,12 +10,14 @@ import clickledger.raft.search.Bounds.Feature;
 import clickledger.raft.search.Event.Chance;
 import clickledger.raft.search.MemberStates.State;
 import clickledger.raft.search.MemberStates.Step;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -23,7 +25,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /**
- * Visits every state that a group of real members can reach within some bounds, breadth first.
+ * Visits every state that a group of real members can reach within some bounds.
  *
  * <p>A letter is never taken out of the network, which covers all losses, delays and repeats. So of two states whose members
  * are alike, the one with more letters can do all that the other can, and only that one is followed.
@@ -34,7 +36,7 @@ final class Search {
      * @param visited the states with their letters; it varies with the order in which threads find them
      * @param deepestCommit the last index that is committed in any state
      */
-    record Result(int memberStates, int groupStates, long visited, int steps, long deepestCommit) {}
+    record Result(int memberStates, int groupStates, long visited, long deepestCommit) {}
 
     private static final class Node {
         final List<State> members;
@@ -61,6 +63,7 @@ final class Search {
     }
 
     private static final Node[] NONE = {};
+    private static final int BATCH_NODES = 512;
 
     private final Bounds bounds;
     private final MemberStates states;
@@ -83,19 +86,33 @@ final class Search {
 
     Result run() {
         long visited = 0;
-        int steps = 0;
+        TreeMap<Integer, ArrayDeque<Node>> waitingByLetters = new TreeMap<>();
+        waitingByLetters.put(0, new ArrayDeque<>(List.of(first())));
         // A parallel stream runs in the pool of the task that begins it.
         try (ForkJoinPool pool = new ForkJoinPool()) {
-            for (List<Node> frontier = List.of(first()); !frontier.isEmpty(); steps++) {
-                List<Node> live =
-                        frontier.stream().filter(node -> !node.outdone).toList();
-                visited += live.size();
-                frontier = pool.submit(() ->
-                                live.parallelStream().flatMap(this::successors).toList())
-                        .join();
+            while (!waitingByLetters.isEmpty()) {
+                List<Node> batch = takeBatch(waitingByLetters);
+                visited += batch.size();
+                for (Node next : pool.submit(() -> batch.parallelStream().flatMap(this::successors).toList()).join()) {
+                    waitingByLetters.computeIfAbsent(next.traces.cardinality(), _ -> new ArrayDeque<>()).add(next);
+                }
             }
         }
-        return new Result(states.size(), reached.size(), visited, steps, deepestCommit.get());
+        return new Result(states.size(), reached.size(), visited, deepestCommit.get());
+    }
+
+    /** Those with the most letters go first, since what follows from them outdoes the most. */
+    private static List<Node> takeBatch(TreeMap<Integer, ArrayDeque<Node>> waitingByLetters) {
+        List<Node> batch = new ArrayList<>();
+        while (batch.size() < BATCH_NODES && !waitingByLetters.isEmpty()) {
+            Node node = waitingByLetters.lastEntry().getValue().poll();
+            if (node == null) {
+                waitingByLetters.pollLastEntry();
+            } else if (!node.outdone) {
+                batch.add(node);
+            }
+        }
+        return batch;
     }
 
     private Node first() {
