@@ -5,13 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Says when a member that doesn't lead should stand. */
 final class ElectionTimer {
-    private static final int TERMS_BEFORE_BACKING_OFF = 2;
-    private static final int MAX_DOUBLINGS = 3;
-
     private final Tuning tuning;
     private final Effects effects;
     private int ticksLeft;
-    private int termsWithoutLeader;
 
     ElectionTimer(Tuning tuning, Effects effects) {
         this.tuning = tuning;
@@ -31,20 +27,10 @@ final class ElectionTimer {
         int leaderPlace = leader == null ? -1 : ring.indexOf(leader);
         int turn = place < 0 ? ring.size() : Math.floorMod(place - leaderPlace - 1, ring.size());
         ticksLeft = tuning.electionTicks() + turn * tuning.turnTicks();
-        termsWithoutLeader = 0;
     }
 
-    /**
-     * The wait grows while terms pass with no leader, since disks may need longer to store a vote than it lasts. So does its
-     * spread, since two members split the vote if one stands while the other still stores its ballot.
-     */
+    /** The wait is random, so that two members that have split a vote don't do so again. */
     void awaitElection() {
-        int ticks =
-                tuning.electionTicks() << Math.clamp(termsWithoutLeader - TERMS_BEFORE_BACKING_OFF, 0, MAX_DOUBLINGS);
-        ticksLeft = ticks + effects.random(ticks - tuning.electionTicks() / 2 + 1);
-    }
-
-    void termBegan() {
-        termsWithoutLeader++;
+        ticksLeft = tuning.electionTicks() + effects.random(tuning.electionTicks() / 2 + 1);
     }
 }

@@ -28,8 +28,8 @@ public final class Raft {
 
     private record Following(@Nullable MemberId leader) implements Role {}
 
-    /** Gathers pre-votes for the next term. */
-    private record Sounding(Set<MemberId> granted) implements Role {}
+    /** Gathers pre-votes for the next term. If it stood in this one, it still counts the votes that slow disks send late. */
+    private record Sounding(Set<MemberId> granted, @Nullable Standing candidacy) implements Role {}
 
     private record Standing(Set<MemberId> granted) implements Role {}
 
@@ -159,7 +159,7 @@ public final class Raft {
     // Elections.
 
     private void sound() {
-        become(new Sounding(new HashSet<>()));
+        become(new Sounding(new HashSet<>(), candidacy()));
         timer.awaitElection();
         Message.PreVote request = new Message.PreVote(term() + 1, log.lastIndex(), log.lastTerm());
         otherVoters().forEach(voter -> output.send(voter, request));
@@ -180,9 +180,9 @@ public final class Raft {
     }
 
     private void preVoted(MemberId from, Message.PreVoted answer) {
-        if (role instanceof Sounding(Set<MemberId> granted) && answer.granted() && answer.term() == term() + 1) {
-            granted.add(from);
-            if (log.voters().isQuorum(granted::contains)) {
+        if (role instanceof Sounding sounding && answer.granted() && answer.term() == term() + 1) {
+            sounding.granted().add(from);
+            if (log.voters().isQuorum(sounding.granted()::contains)) {
                 stand();
             }
         }
@@ -220,7 +220,7 @@ public final class Raft {
     }
 
     private void voted(MemberId from, Message.Voted answer) {
-        if (role instanceof Standing(Set<MemberId> granted) && answer.granted()) {
+        if (candidacy() instanceof Standing(Set<MemberId> granted) && answer.granted()) {
             granted.add(from);
             if (log.voters().isQuorum(granted::contains)) {
                 Leader leader = new Leader(self, term(), log, output, tuning);
@@ -229,6 +229,14 @@ public final class Raft {
                 leader.begin();
             }
         }
+    }
+
+    private @Nullable Standing candidacy() {
+        return switch (role) {
+            case Standing standing -> standing;
+            case Sounding sounding -> sounding.candidacy();
+            case Following _, Leading _ -> null;
+        };
     }
 
     // Following.
@@ -302,7 +310,6 @@ public final class Raft {
     private void enterTerm(long term, @Nullable MemberId vote) {
         ballot = new Write.Ballot(term, vote);
         output.write(ballot);
-        timer.termBegan();
         become(new Following(null));
     }
 

@@ -259,7 +259,7 @@ class ElectionTest {
         story.timeOut(a);
         story.deliver(preVotes);
 
-        assertThat(a.raft().term()).isEqualTo(1);
+        assertThat(a.disk().ballot()).isEqualTo(new Write.Ballot(1, b.id()));
         assertThat(a.disk().unsyncedWrites()).isZero();
     }
 
@@ -289,6 +289,21 @@ class ElectionTest {
         story.deliver(c, b);
 
         assertThat(story.mail(b, c)).containsExactly(new Message.PreVoted(1, false));
+    }
+
+    @Test
+    void aVoteStillCountsAfterTheCandidateHasBegunToSoundOutTheNextTerm() {
+        story.timeOut(a);
+        story.roundTrip(a, b);
+        a.sync();
+        story.deliver(a, b);
+        story.timeOut(a);
+        story.deliver(a, b);
+
+        story.roundTrip(a, b);
+
+        assertThat(a.leads()).isTrue();
+        assertThat(a.raft().term()).isEqualTo(1);
     }
 
     @Test

@@ -24,8 +24,6 @@ final class Replay implements Machine.World {
     /** Timers take one tick, nobody is loyal, and a leader steps down only when it is told to. */
     private static final Tuning TUNING = new Tuning(1, 0, 0, Integer.MAX_VALUE, 1, Log.ENTRY_BYTES, 1 << 20);
 
-    private static final int LONGEST_WAIT_TICKS = 16;
-
     final Machine machine;
 
     /** What the latest event left behind. */
@@ -87,16 +85,15 @@ final class Replay implements Machine.World {
         }
     }
 
+    /** In the last term only its candidates do, which may still win it. */
     private void timeOut() {
-        boolean founds = machine.raft().term() == 0 && isAmong("A");
-        if (!(founds || isAmong(bounds.candidates())) || machine.raft().term() == bounds.terms()) {
-            return;
-        }
-        if (machine.leads()) {
-            machine.call(Raft::stepDown);
-        }
         long term = machine.raft().term();
-        for (int ticks = 0; ticks < LONGEST_WAIT_TICKS && machine.raft().term() == term; ticks++) {
+        boolean stands =
+                !machine.leads() && machine.id().equals(machine.disk().ballot().vote());
+        if ((isAmong(bounds.candidates()) || (term == 0 && isAmong("A"))) && (term < bounds.terms() || stands)) {
+            if (machine.leads()) {
+                machine.call(Raft::stepDown);
+            }
             machine.tick();
         }
     }

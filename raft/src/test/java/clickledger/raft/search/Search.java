@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
@@ -93,8 +94,12 @@ final class Search {
             while (!waitingByLetters.isEmpty()) {
                 List<Node> batch = takeBatch(waitingByLetters);
                 visited += batch.size();
-                for (Node next : pool.submit(() -> batch.parallelStream().flatMap(this::successors).toList()).join()) {
-                    waitingByLetters.computeIfAbsent(next.traces.cardinality(), _ -> new ArrayDeque<>()).add(next);
+                for (Node next : pool.submit(() ->
+                                batch.parallelStream().flatMap(this::successors).toList())
+                        .join()) {
+                    waitingByLetters
+                            .computeIfAbsent(next.traces.cardinality(), _ -> new ArrayDeque<>())
+                            .add(next);
                 }
             }
         }
@@ -102,7 +107,7 @@ final class Search {
     }
 
     /** Those with the most letters go first, since what follows from them outdoes the most. */
-    private static List<Node> takeBatch(TreeMap<Integer, ArrayDeque<Node>> waitingByLetters) {
+    private static List<Node> takeBatch(NavigableMap<Integer, ArrayDeque<Node>> waitingByLetters) {
         List<Node> batch = new ArrayList<>();
         while (batch.size() < BATCH_NODES && !waitingByLetters.isEmpty()) {
             Node node = waitingByLetters.lastEntry().getValue().poll();

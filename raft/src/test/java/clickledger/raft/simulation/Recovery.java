@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * keep their leader through what should not unseat it, and replace it when it should go.
  */
 final class Recovery {
-    private static final int PATIENCE_TIMEOUTS = 200;
+    private static final int PATIENCE_TIMEOUTS = 100;
     private static final int NEVER = Integer.MAX_VALUE;
 
     private final Simulation world;

@@ -1,0 +1,233 @@
+# Checking the Raft core
+
+**Problem.** Consensus is now our own code, and a bug in it loses confirmed clicks without a sound. The last replication layer passed
+its fault tests many times with such bugs in it. So the module `raft` was read and tested by a developer that had not written it, in
+four ways that have different blind spots. Disk identity, log files and the host are outside all of this; [the simulation](../docs/internals/simulation.md) of
+the whole system runs those.
+
+| way | finds | misses |
+|---|---|---|
+| Reading it against the thesis | Missing cases | Whatever needs timing to show |
+| 99 stories | The races that someone has thought of | All others |
+| Seeded schedules | Long histories, and stalls | Races of many exact steps |
+| A search of every state | Every race within its bounds | Stalls, and anything larger |
+
+## What was found
+
+No way to lose an entry, commit two at one index or serve a stale read. There were four other faults, and each now has a story.
+
+| fault | found by | mended by |
+|---|---|---|
+| The window was weighed from the log's base, so each trim opened it again to a follower that answered nothing | Reading; then 6% of seeds | No entries go out while a trimmed one is unanswered |
+| A read hung if a change left its leader the only voter, since only an answer confirmed reads | Reading; then 6 seeds of 100,000 | Each round of heartbeats confirms reads too |
+| With syncs slower than the election timeout, each winner fell to a candidate that had got its pre-votes while the voters stored their ballots | 195 seeds of 100,000 | A member with unsynced writes refuses pre-votes |
+| With such disks, a candidate timed out just before its votes came, and dropped them | 2 seeds of a million | It counts them while it sounds out the next term |
+
+I misjudged the last one twice. The core doubled its wait while terms passed with no leader, and I first took the stalls for split votes
+and widened the wait's spread. Then I blamed members that don't vote but stand. With the test's patience cut to a fifth, so that the stall showed often:
+
+| core | stalls in 60,000 seeds |
+|---|---|
+| As it was | 55 |
+| Members that don't vote stand a quarter as often | 21 |
+| Late votes count | 0 |
+
+After that, planting "elections never back off" broke nothing, so the doubling and the wider spread were deleted. Refused pre-votes already
+keep candidates apart: a member that is storing its ballot backs nobody, so few can stand at once.
+
+The reading also looked hard at these, and found them sound:
+
+- An acknowledgement may leave after a later leader has replaced its entry, if one sync covers both writes. That equals one that was sent in time and delayed, and
+  any vote in between was judged with the entry in the log.
+- A heartbeat is answered before its term is synced. It says only that the member knows no later term, and a vote leaves only once it is synced.
+- A read is confirmed by the voters at the time of the answers, not of the request. Either list's quorum meets that of the next leader.
+- A member may commit and apply an entry that its own disk lacks. So a checkpoint can be ahead of the log, and a host must call `restore` after each start.
+- A removed voter is never told, and a leader never gives way for a stalled disk. Both are the host's work.
+
+## Seeded schedules
+
+A seed draws 1 to 5 founders and up to 3 further members, the limits, and a mix of faults in which each kind is often absent. A storm of 30 to
+400 ticks follows. Then as many members as the group can spare may stay down for good, and the rest must elect a leader, catch up, commit and read. Last comes
+one of five trials: a follower's trouble must not unseat the leader, a transfer and a change must end, a deaf leader must be replaced, and a leader's
+stalled disk must stop no commit.
+
+**A million schedules are clean**, with 5.1 million elections and 31.9 million committed entries. CI runs 20,000.
+
+Two checks don't wait for the harm. After each commit, `Safety` asks whether a member that lacks the entry could be elected if all lost power just then. `Manners` holds each
+message against its sender's disk.
+
+## Planted bugs
+
+[plant.py](experiments/plant.py) patches a copy of the sources with each of [raft.bugs](experiments/raft.bugs), and runs the tests. "Seeds" counts from
+1 to the first that fails. Where `Manners` was first to object, the last column gives the count without it. A story finds each of the 50 too.
+
+These have been in our replication layer or its library, or are the simpler readings [below](#counter-examples-about-voters):
+
+| bug | seeds | what broke | by harm alone |
+|---|---|---|---|
+| A read asks nobody if nothing was committed since the last | 325 | A read misses a committed entry |  |
+| A read needs no majority | 83 | A read misses a committed entry |  |
+| A minority commits | 1 | A power cut could lose a committed entry |  |
+| A repeated append is acknowledged before the first is synced | 2 | An acknowledged entry is not durable | 4 |
+| A vote overtakes an append | 2,043 | A leader lacks a committed entry |  |
+| A new leader skips the rest of a joint change (zombie) | 145 | A power cut could lose a committed entry |  |
+| A late repeat of an append makes a follower forget the voters behind it | 19 | A member's voters are not its log's |  |
+| A follower that replaces its tail forgets the new voters too | 85 | A member's voters are not its log's |  |
+| Votes of an earlier term win a later one (usurp) | 216 | A leader lacks a committed entry |  |
+| A candidate takes its next term after it has followed another (unlocked) | 3 | A vote is not durable | 110 |
+| An empty log gives no vote to a candidate with entries (empty) | 2 | Nobody is elected |  |
+| A member votes only if its own log names it | 7 | Nobody is elected |  |
+| A member votes only for one that its log names | 18 | Nobody is elected |  |
+| A member stands only if its own log names it | 131 | Nobody is elected |  |
+| A lost newcomer blocks every later change | 30 | Nobody is elected |  |
+| A leader with a stalled disk commits nothing | 25 | A majority doesn't commit without the leader's disk |  |
+| A vote is not stored | 1 | A vote is not durable | 498 |
+| A vote leaves before it is synced | 1 | A vote is not durable | 237 |
+| A member goes on in a term that it never stored | 1 | A candidate's term is not durable | 42 |
+| A candidate asks for votes before its writes are synced | 1 | A candidate's term is not durable | none in 150,000 |
+| Voters are swapped in one step | 1 | A power cut could lose a committed entry |  |
+| One incarnation's copy counts for another | 1 | A power cut could lose a committed entry |  |
+
+The four found above:
+
+| bug | seeds | what broke | by harm alone |
+|---|---|---|---|
+| Trimming opens the window | 15 | A follower is sent more than its window |  |
+| A read waits for a voter that has been removed | 762 | A read is never answered |  |
+| A member that stores its vote backs the next candidate | 46 | Nobody is elected |  |
+| A candidate that sounds again drops its late votes | 11 | Nobody is elected |  |
+
+Other kinds:
+
+| bug | seeds | what broke | by harm alone |
+|---|---|---|---|
+| An earlier term's entry commits by its count of copies | 109 | A power cut could lose a committed entry |  |
+| The leader counts its own copy before it is synced | 1 | A power cut could lose a committed entry |  |
+| A longer log beats a later term | 166 | A leader lacks a committed entry |  |
+| A member votes twice in a term | 3 | A vote is not durable | 4 |
+| Any append drops what lies behind it | 1 | The core throws |  |
+| A follower commits past what it shares with the leader | 5 | Two entries are committed at one index |  |
+| A heartbeat commits what the follower may not share | 4 | Two entries are committed at one index |  |
+| A joint election needs only the new voters | 453 | A leader lacks a committed entry |  |
+| A joint commit needs only the old voters | 46 | A power cut could lose a committed entry |  |
+| A change begins before the last has ended | 23 | A power cut could lose a committed entry |  |
+| A joint change ends before it is committed | 37 | A power cut could lose a committed entry |  |
+| A new leader reads before its first commit | 1 | A read misses a committed entry |  |
+| An answer to an earlier heartbeat confirms a read | 3,026 | A read misses a committed entry |  |
+| A checkpoint drops the entries behind it | 1 | A leader lacks a committed entry |  |
+| A checkpoint keeps a log that differs | 5 | Two entries are committed at one index |  |
+| An acknowledgement's term is not compared | none in 100,000 | Nothing can; see below |  |
+| An acknowledgement of an earlier term counts | 7,947 | A read misses a committed entry |  |
+| A leader that has stepped down still takes proposals | 1 | A member that doesn't lead sends entries | 694 |
+| A lost append is never asked about | 7 | Nobody is elected |  |
+| A leader never checks its quorum | 78 | A leader that hears nobody stays |  |
+| A pre-vote is granted beside a live leader | 49 | One follower unseats a sound leader |  |
+| A deposed leader is not told of the later term | 1,340 | Nobody is elected |  |
+| A transfer is never given up | 48 | A transfer never ends |  |
+| A removed leader stays | 7 | Nobody is elected |  |
+
+**Two honest misses.** Asking for votes before the sync breaks `Manners` at once, but no seed went on to lose an entry by it. That takes a late offer of the lead,
+an unsynced entry, a crash, the same offer again and a slow vote. The search finds the loss, and a story tells it. And an acknowledgement whose term is not
+compared can mislead only a deposed leader about a copied checkpoint. No quorum can be misled, since the later leader's voters refuse that term. The check stays as
+a guard, and a story holds it.
+
+The first schedules needed up to 19,200 seeds for a bug, and found "a vote overtakes an append" once in 40,000. These helped:
+
+| change | effect |
+|---|---|
+| Followers' clocks jump, so that elections race with a live leader | "A vote overtakes an append": from 1 in 40,000 to 19 in 60,000, along with more late kinds of message |
+| Some kinds of message are late while the others are prompt; clocks race together; a restart brings old letters again | "A vote is not stored", by harm alone: from seed 11,244 to 13 in 40,000 |
+| A last trial that changes voters during reads | The hung read: from 1 in 60,000 to 57 |
+
+The journal's other replication bugs have no counterpart here. They were in threads and locks (lost signals, hangs in closing), or in files, marks and founding.
+
+## The search
+
+Each member is the real core over an in-memory disk. States are told apart by reflection over all its fields, apart from timers and counts of finished writes, so
+timeouts come at any moment. A letter is never taken out of the network, which covers every loss, delay and repeat at no cost in branching. Of two states with
+equal members, only the one with more letters is followed. Each state must have one leader a term, one entry an index, reads that miss nothing, and no member that could be
+elected without the last committed entry. That last check adds a power cut of all and one more election to every bound.
+
+Unless it says otherwise, a case begins with A elected in term 1. A slow member has up to two writes unsynced, and the others sync after each step. Crashes are
+unlimited, lose all that is unsynced, and may keep a truncation alone. Appends carry one entry. No case has a violation.
+
+| voters | last term | may stand | may crash, and are slow | also | states of the group |
+|---|---|---|---|---|---|
+| ABC to A | 2 | A, B | B | | 40,321 |
+| A to BC | 2 | A, B | | | 5,509 |
+| ABC to ABD | 1 | | all four | | 67,902 |
+| ABC | 2 | B | B | A command, transfers | 11,706 |
+| ABC | 2 | B | C | A command | 28,071 |
+| ABC | 1 | A, B | C | From empty logs | 2,109 |
+| ABC | 2 | B | | Two reads a leader | 4,981 |
+| ABC | 2 | B | | Trims, and copies of checkpoints at any time | 3,559 |
+| ABC to ABD | 2 | B | B | | 612,323 |
+
+The first eight run in CI. States count the members alone. With their letters the largest case visited 31 million, in nine minutes on six busy cores and a heap of 20 GB.
+
+Breadth first, the third case visited 3.5 million states, and 120,000 once those with the most letters went first. Both orders reached the same 67,902. Not searched: a third
+term together with a change, two changes in a row, five members, learners and heartbeats other than those of reads. So the search can't see, for one, a joint election that needs only the new voters. The seeds do.
+
+## Branches that no schedule reached
+
+By JaCoCo 0.8.14 over 20,000 schedules: 310 of 324 branches were reached.
+
+| where | why |
+|---|---|
+| Nine in guards that throw: `Log` (4), `Output.synced` (2), `Leader.changeVoters` (2), `Raft.follow` | Only a wrong host or a broken core reaches them. Stories cover those for wrong arguments to `synced`, `trim` and `changeVoters` |
+| One each in the switches of `Leader.receive`, `Raft.receive` and `Raft.candidacy` | No message or role has such a type |
+| `Raft.stand`: it stands again, in a later term, before its first ballot is synced | It needs two offers of the lead within one sync. A story covers it |
+| `Voters.contains`, for a member that is only outgoing | The core asks only once the voters are settled. Hosts ask at any time |
+
+## Counter-examples about voters
+
+Models that were searched before the core was written gave these. The one of voters has 11.5 million states: five incarnations, two terms and logs of five entries, with an election or an append as
+one step. It has no messages, trimming or torn records.
+
+| simpler reading | what goes wrong | story |
+|---|---|---|
+| Ask for votes before the sync | A candidate crashes, stands again with a shorter log and counts the old answer. 30,000 seeds had missed it | `aCandidateAsksForVotesOnlyOnceItsWritesAreDurable` |
+| Vote only if one's own log names one | A and C commit the swap to B2, whose log lacks it. A dies, and nobody is elected | `aVoterThatDoesNotKnowThatItIsOneVotes` |
+| Stand only if one's own log names one | The only log that can win has removed its owner | `aLeaderThatFallsWhileItRemovesItselfIsElectedToFinish` |
+| Add the new voter, then remove the old | In A, B, C and B2, B2 loses its disk too, and the sound A and C are no majority | `aNodeThatLosesItsDiskAgainDuringTheSwapLeavesTheOthersAMajority` |
+| Swap in one step | The old incarnation returns, and there are two histories | `aReplacedIncarnationThatReturnsMakesNoSecondHistory` |
+| Reuse an incarnation | Two histories | None: the core can't tell, so the host must never do it |
+
+One case has no cure. Once the swap of an incarnation has been logged, its intact disk counts as lost.
+
+The faults reproduced on 0.2.0 are `aReplacedIncarnationThatReturnsMakesNoSecondHistory` (zombie), `votesThatArriveLateWinNoLaterTerm` (usurp),
+`preVotesThatArriveLateRaiseNoTerm` (unlocked) and `aFounderThatNeverGotAnEntryStillVotes` (empty). The middle two were races between threads, which this core can't have, so their stories
+bring the same events late instead.
+
+## Other people's scenarios
+
+I read the opening comments of the 28 scripts in etcd-io/raft's `testdata` at `cdfbeed`, and wrote our own stories for their subjects.
+
+| scripts | our test |
+|---|---|
+| `campaign`, `single_node`, `prevote`, `prevote_checkquorum`, `checkquorum` | `ElectionTest` |
+| `probe_and_replicate`, `replicate_pause`, `lagging_commit`, `heartbeat_resp_recovers_from_probing` | `ReplicationTest` |
+| `async_storage_writes`, `async_storage_writes_append_aba_race` | `LateWritesTest` |
+| `campaign_learner_must_vote`, `confchange_v1_remove_leader_stepdown`, `confchange_v2_add_double_auto`, `confchange_v2_add_double_implicit`, `confchange_v2_replace_leader_stepdown` | `VotersTest` |
+| `confchange_v2_replace_leader` | `TransferTest` |
+| `slow_follower_after_compaction`, `snapshot_succeed_via_app_resp`, `snapshot_succeed_via_app_resp_behind` | `CheckpointTest` |
+
+| left out | why |
+|---|---|
+| `confchange_v1_add_single`, `confchange_v2_add_single_auto` | Voters never change in one step |
+| `confchange_v2_add_single_explicit` | A joint change always ends by itself. That a second change is refused meanwhile is tested |
+| `confchange_v1_remove_leader` | A removed leader always steps down |
+| `confchange_disable_validation` | A change holds from when it is appended, not applied, and there is no such switch |
+| The three of `forget_leader` | There is no such call, and no lease |
+
+The thesis's traps are taken from memory, with no copy at hand. These have stories: the durable vote, the rule for later logs, entries of earlier terms, repeated and overtaken
+appends, a follower's commit index, the leader's parallel write, transfers that fail, learners, a change that is overwritten, a leader that removes itself, removed
+members that disturb, pre-votes, the quorum check, reads on a new or deposed leader, and checkpoints that match, differ or are old.
+
+| left out | why |
+|---|---|
+| Changes of a single server, and their later erratum | Only joint consensus is used. A leader also changes nothing before its first commit |
+| Rounds of catching up before a change | The host decides when a learner is near enough |
+| Clients' sessions | Every request is safe to repeat by its click or verdict id |
+| Reads by lease, and on followers | Not built |
+| Sending a snapshot in pieces | The host copies files; the core only hears of a finished checkpoint |
