@@ -26,9 +26,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-05T00:00:00Z</project.build.outputTimestamp>
     <maven.compiler.release>25</maven.compiler.release>
-    <!-- Records carry packed rows as arrays on purpose, and replica logic chains futures whose last stage handles
-         the failure. -->
-    <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone>
+    <!-- Records carry packed rows as arrays on purpose. Tests may leave a future behind. -->
+    <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone>
     <nullaway>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=clickledger</nullaway>
     <!-- A module's test classes are spread over one JVM for every eight cores. -->
     <test.forks>0.125C</test.forks>
@@ -197,7 +196,7 @@
                 <id>default-testCompile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>${errorprone} ${nullaway} -Xep:NullAway:OFF</arg>
+                    <arg>${errorprone} ${nullaway} -Xep:NullAway:OFF -Xep:FutureReturnValueIgnored:OFF</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

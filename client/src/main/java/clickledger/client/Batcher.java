@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import clickledger.client.http.Callbacks;
 import clickledger.client.http.Nodes;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +63,7 @@ final class Batcher {
         List<CompletableFuture<Outcome>> items = waiting;
         waiting = new ArrayList<>();
         batchNumber++;
-        deliver.apply(builder.build()).whenComplete((result, failure) -> {
+        Callbacks.whenDone(deliver.apply(builder.build()), (result, failure) -> {
             for (int i = 0; i < items.size(); i++) {
                 if (result == null) {
                     items.get(i).completeExceptionally(failure);

@@ -3,6 +3,7 @@ package clickledger.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.client.http.ApiRequest;
+import clickledger.client.http.Callbacks;
 import clickledger.client.http.Connector;
 import clickledger.client.http.Nodes;
 import clickledger.client.http.Response;
@@ -102,7 +103,7 @@ public final class ClickLedgerClient implements AutoCloseable {
 
     private <T> CompletableFuture<T> start(Retried<T> request) {
         underWay.add(request);
-        request.result.whenComplete((_, _) -> underWay.remove(request));
+        Callbacks.whenDone(request.result, (_, _) -> underWay.remove(request));
         request.send();
         return request.result;
     }
@@ -110,7 +111,7 @@ public final class ClickLedgerClient implements AutoCloseable {
     /** The caller's future completes first, so that {@link #flush} never returns ahead of it. */
     private <T> CompletableFuture<T> releaseAfter(CompletableFuture<T> write, SendBuffer.Room room) {
         CompletableFuture<T> callers = new CompletableFuture<>();
-        write.whenComplete((value, failure) -> {
+        Callbacks.whenDone(write, (value, failure) -> {
             if (failure == null) {
                 callers.complete(value);
             } else {

@@ -1,6 +1,7 @@
 package clickledger.client;
 
 import clickledger.client.http.ApiRequest;
+import clickledger.client.http.Callbacks;
 import clickledger.client.http.Nodes;
 import clickledger.client.http.Response;
 import java.time.Duration;
@@ -28,8 +29,9 @@ abstract class Retried<T> {
     abstract void giveUp(String why);
 
     final void send() {
-        guarded(() -> nodes.send(nextRequest())
-                .whenComplete((response, failure) -> guarded(() -> {
+        guarded(() -> Callbacks.whenDone(
+                nodes.send(nextRequest()),
+                (response, failure) -> guarded(() -> {
                     if (!settle(response, failure, backoff.expired())) {
                         nodes.schedule(this::send, backoff.nextPauseMs(response));
                     }

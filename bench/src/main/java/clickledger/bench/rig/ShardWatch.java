@@ -4,6 +4,7 @@ import clickledger.bench.run.Progress;
 import clickledger.bench.traffic.Scenario;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
+import clickledger.client.http.Callbacks;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,7 +30,12 @@ final class ShardWatch {
             @Override
             public boolean advanced(Progress progress) {
                 if (!progress.phase().equals(Scenario.WARM_UP)) {
-                    client.getAsync("/v1/health").thenAccept(health -> add(progress.phase(), health));
+                    Callbacks.whenDone(client.getAsync("/v1/health"), (health, failure) -> {
+                        // A sample that is missed only makes the next one span longer.
+                        if (failure == null) {
+                            add(progress.phase(), health);
+                        }
+                    });
                 }
                 return next.advanced(progress);
             }

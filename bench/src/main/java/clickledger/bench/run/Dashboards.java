@@ -3,6 +3,7 @@ package clickledger.bench.run;
 import clickledger.bench.traffic.Stretch;
 import clickledger.bench.traffic.Traffic;
 import clickledger.client.ClickLedgerClient;
+import clickledger.client.http.Callbacks;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -34,8 +35,8 @@ final class Dashboards {
             long nowOffsetMs = offsetMs.getAsLong();
             Stretch stretch = traffic.schedule().stretchAt(nowOffsetMs);
             unanswered.acquireUninterruptibly();
-            client.getAsync(path(number, stretch, traffic.startMs() + nowOffsetMs))
-                    .whenComplete((_, failure) -> {
+            Callbacks.whenDone(
+                    client.getAsync(path(number, stretch, traffic.startMs() + nowOffsetMs)), (_, failure) -> {
                         if (failure == null) {
                             meter.time(stretch.phase(), Meter.Timing.READ, System.nanoTime() - dueNs);
                         } else {

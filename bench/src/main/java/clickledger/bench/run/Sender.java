@@ -7,6 +7,7 @@ import clickledger.client.BatchResult;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
+import clickledger.client.http.Callbacks;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -102,7 +103,7 @@ final class Sender {
     }
 
     private void failWith(CompletableFuture<?> write) {
-        write.whenComplete((_, problem) -> {
+        Callbacks.whenDone(write, (_, problem) -> {
             if (problem != null) {
                 fail(problem);
             }

@@ -13,9 +13,13 @@ public final class Callbacks {
             try {
                 callback.accept(value, failure);
             } catch (RuntimeException | Error bug) {
-                Thread thread = Thread.currentThread();
-                thread.getUncaughtExceptionHandler().uncaughtException(thread, bug);
+                report(bug);
             }
         });
+    }
+
+    static void report(Throwable bug) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, bug);
     }
 }

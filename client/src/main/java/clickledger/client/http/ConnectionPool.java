@@ -102,7 +102,7 @@ final class ConnectionPool {
             connections.add(this);
             opening++;
             carry(first);
-            connector.connect(url, addresses, loop).whenComplete((opened, cause) -> {
+            Callbacks.whenDone(connector.connect(url, addresses, loop), (opened, cause) -> {
                 if (!loop.inEventLoop()) {
                     // The loop has shut down, and the client settles what is left.
                     return;
@@ -118,7 +118,7 @@ final class ConnectionPool {
                     opened.answerTo(this);
                     write(channel, first);
                 } else {
-                    opened.channel().close();
+                    var _ = opened.channel().close();
                 }
                 dispatch();
             });
@@ -177,7 +177,7 @@ final class ConnectionPool {
                 idle.add(this);
             } else {
                 connections.remove(this);
-                context.close();
+                var _ = context.close();
             }
             dispatch();
             if (finished != null) {
@@ -207,7 +207,7 @@ final class ConnectionPool {
             }
             Exchange failed = release();
             if (channel != null) {
-                channel.close();
+                var _ = channel.close();
             }
             if (failed == null) {
                 idle.remove(this);

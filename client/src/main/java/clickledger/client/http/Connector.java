@@ -101,7 +101,7 @@ public final class Connector {
                     secured.completeExceptionally(handshake.cause());
                 }
             } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
-                channel.close();
+                var _ = channel.close();
                 secured.completeExceptionally(e);
             }
         });
@@ -139,7 +139,7 @@ public final class Connector {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             if (context.pipeline().last() == this) {
-                context.close();
+                var _ = context.close();
             } else {
                 context.fireExceptionCaught(cause);
             }

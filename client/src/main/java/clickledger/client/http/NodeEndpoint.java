@@ -39,7 +39,7 @@ final class NodeEndpoint {
         }
         CompletableFuture<Response> answer = new CompletableFuture<>();
         CompletableFuture<Response> callers = new CompletableFuture<>();
-        answer.whenComplete((response, failure) -> {
+        Callbacks.whenDone(answer, (response, failure) -> {
             unanswered.decrementAndGet();
             if (response != null) {
                 silentSinceNs = System.nanoTime();
@@ -64,7 +64,7 @@ final class NodeEndpoint {
         }
         checking = true;
         CompletableFuture<Response> answer = new CompletableFuture<>();
-        answer.whenComplete((response, _) -> {
+        Callbacks.whenDone(answer, (response, _) -> {
             if (response != null) {
                 healthy = response.status() != 503;
             } else if (silentSinceNs - askedNs < 0) {

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,9 @@ public final class Nodes implements AutoCloseable {
                 })
                 .toList();
         if (nodes.size() > 1) {
-            each.getFirst().scheduleWithFixedDelay(this::watch, WATCH_INTERVAL_MS, WATCH_INTERVAL_MS, MILLISECONDS);
+            each.getFirst()
+                    .scheduleWithFixedDelay(this::watch, WATCH_INTERVAL_MS, WATCH_INTERVAL_MS, MILLISECONDS)
+                    .addListener(Nodes::reportFailure);
         }
     }
 
@@ -71,7 +74,13 @@ public final class Nodes implements AutoCloseable {
     }
 
     public void schedule(Runnable task, long delayMs) {
-        loops.schedule(task, delayMs, MILLISECONDS);
+        loops.schedule(task, delayMs, MILLISECONDS).addListener(Nodes::reportFailure);
+    }
+
+    private static void reportFailure(Future<?> task) {
+        if (!task.isSuccess() && !task.isCancelled()) {
+            Callbacks.report(task.cause());
+        }
     }
 
     private void watch() {

@@ -2,6 +2,7 @@ package clickledger.cluster.group;
 
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.core.replica.Futures;
 import clickledger.raft.Entry;
 import clickledger.raft.Message;
 import java.io.IOException;
@@ -57,16 +58,15 @@ final class Sender {
             return;
         }
         Message.Append append = (Message.Append) letter.message();
-        var _ = loop.blocking(() -> Optional.ofNullable(pinned(append, Sender::load)))
-                .whenComplete((whole, failure) -> {
-                    if (failure == null && whole.isPresent()) {
-                        post(node, letter, whole.orElseThrow());
-                        readNext(node, queue);
-                    } else {
-                        reading.remove(node);
-                        onUnreadable.accept(append);
-                    }
-                });
+        Futures.whenDone(loop.blocking(() -> Optional.ofNullable(pinned(append, Sender::load))), (whole, failure) -> {
+            if (failure == null && whole.isPresent()) {
+                post(node, letter, whole.orElseThrow());
+                readNext(node, queue);
+            } else {
+                reading.remove(node);
+                onUnreadable.accept(append);
+            }
+        });
     }
 
     private void post(int node, Letter letter, Message.Append append) {

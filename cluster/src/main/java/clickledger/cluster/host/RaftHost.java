@@ -173,13 +173,13 @@ public final class RaftHost implements ReplicaHost {
     }
 
     private void begin() {
-        var _ = services.identity().shards().thenAccept(shards -> {
+        Futures.orLog(services.identity().shards().thenAccept(shards -> {
             // A new machine is not ready before it has asked about the replicas that its node began with.
             (shards.isEmpty() ? foundedHere() : shards.stream()).forEach(shard -> keep(shard, false));
             findLostReplicas();
             knowsItsReplicas = true;
             diskJudged.complete(Done.DONE);
-        });
+        }));
         Scrubber scrubber = new Scrubber(services, this::runs);
         every(CHECK_MS, () -> keepers.values().forEach(ReplicaKeeper::check));
         every(1000, this::findLostReplicas);
@@ -202,7 +202,7 @@ public final class RaftHost implements ReplicaHost {
         if (!closed && !keepers.containsKey(shard)) {
             ReplicaKeeper keeper = new ReplicaKeeper(services, shard, () -> factories.apply(shard), spread, invited);
             keepers.put(shard, keeper);
-            var _ = keeper.finished.thenRun(() -> keepers.remove(shard, keeper));
+            Futures.orLog(keeper.finished.thenRun(() -> keepers.remove(shard, keeper)));
             keeper.start(diskJudged);
         }
         return Optional.ofNullable(keepers.get(shard));
@@ -248,9 +248,10 @@ public final class RaftHost implements ReplicaHost {
 
     /** For a chore that takes a while: the interval starts when it ends. */
     private void afterEach(long intervalMs, Supplier<CompletableFuture<?>> chore) {
-        var _ = loop.after(intervalMs)
-                .thenCompose(_ -> closed ? Steps.done() : chore.get().thenApply(_ -> Done.DONE))
-                .whenComplete((_, failure) -> {
+        Futures.whenDone(
+                loop.after(intervalMs)
+                        .thenCompose(_ -> closed ? Steps.done() : chore.get().thenApply(_ -> Done.DONE)),
+                (_, failure) -> {
                     if (failure != null) {
                         LOG.warn("upkeep failed, and is tried again: {}", failure.toString());
                     }

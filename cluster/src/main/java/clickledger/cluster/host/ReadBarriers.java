@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayDeque;
@@ -75,10 +76,9 @@ final class ReadBarriers {
     private void startRound() {
         nextRoundMs = loop.elapsedMs() + Math.min(MAX_GAP_MS, GAP_PER_READ_MS * waiting.size());
         List<CompletableFuture<Done>> reads = takeWaiting();
-        var _ = readIndexes
-                .apply(term)
-                .whenComplete((index, failure) ->
-                        endRound(reads, failure == null ? OptionalLong.of(index) : OptionalLong.empty()));
+        Futures.whenDone(
+                readIndexes.apply(term),
+                (index, failure) -> endRound(reads, failure == null ? OptionalLong.of(index) : OptionalLong.empty()));
     }
 
     private void endRound(List<CompletableFuture<Done>> reads, OptionalLong readIndex) {

@@ -7,6 +7,7 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.OutvotedException;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
@@ -79,11 +80,12 @@ final class ReplicaKeeper {
 
     /** Starts once {@code ready} has completed. */
     void start(CompletableFuture<?> ready) {
-        var _ = CompletableFuture.anyOf(ready, last)
-                .thenCompose(_ -> Steps.repeat(() -> !last.isDone(), this::runAndRest))
-                .thenCompose(_ -> closeMember())
-                .thenCompose(_ -> last.join() instanceof Ending.Removed ? delete() : Steps.done())
-                .whenComplete((_, failure) -> {
+        Futures.whenDone(
+                CompletableFuture.anyOf(ready, last)
+                        .thenCompose(_ -> Steps.repeat(() -> !last.isDone(), this::runAndRest))
+                        .thenCompose(_ -> closeMember())
+                        .thenCompose(_ -> last.join() instanceof Ending.Removed ? delete() : Steps.done()),
+                (_, failure) -> {
                     if (failure != null) {
                         LOG.error("{} could not be put away", shard, failure);
                     }
@@ -194,7 +196,7 @@ final class ReplicaKeeper {
                 .thenCompose(_ -> services.identity().openLog(shard, checkpointBase()))
                 .thenApply(log -> {
                     RaftMember member = new RaftMember(shard, log, services.machine(), services.raft());
-                    var _ = member.failure().thenAccept(cause -> endRun(new Ending.Failed(cause)));
+                    Futures.orLog(member.failure().thenAccept(cause -> endRun(new Ending.Failed(cause))));
                     member.restore(checkpointBase());
                     watch = new MemberWatch(services, this, member, spread);
                     return member;

@@ -7,6 +7,7 @@ import clickledger.cluster.machine.ReplicaLoop;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
@@ -94,7 +95,7 @@ final class ReplicaRun implements StateMachine {
             return CompletableFuture.failedFuture(catchingUp(shard, services.self()));
         }
         loop.execute(() -> {
-            var _ = dispatch(request).whenComplete((value, failure) -> {
+            Futures.whenDone(dispatch(request), (value, failure) -> {
                 openRequests.remove(id);
                 settle(answer, value, failure);
             });

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -24,6 +25,7 @@ final class Steps {
     }
 
     /** Runs {@code last} once the work has ended either way, and then gives the work's outcome. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
     static <T> CompletableFuture<T> andFinally(CompletableFuture<T> work, Supplier<CompletableFuture<?>> last) {
         return work.handle((_, _) -> last.get()).thenCompose(ending -> ending).thenCompose(_ -> work);
     }
@@ -37,7 +39,7 @@ final class Steps {
             while (more.getAsBoolean()) {
                 CompletableFuture<?> next = step.get();
                 if (!next.isDone() || next.isCompletedExceptionally()) {
-                    var _ = next.whenComplete((_, failure) -> {
+                    Futures.whenDone(next, (_, failure) -> {
                         if (failure == null) {
                             goOn(more, step, all);
                         } else {

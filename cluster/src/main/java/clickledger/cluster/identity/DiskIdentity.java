@@ -9,6 +9,7 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
@@ -143,7 +144,7 @@ public final class DiskIdentity {
     private void start() {
         founding.start();
         if (label.blank()) {
-            var _ = founding.outcome().thenAccept(this::settle);
+            Futures.orLog(founding.outcome().thenAccept(this::settle));
         } else {
             settle(Optional.empty());
         }

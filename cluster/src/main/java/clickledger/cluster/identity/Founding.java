@@ -8,6 +8,7 @@ import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
 import clickledger.raft.MemberId;
 import java.io.IOException;
@@ -95,8 +96,8 @@ final class Founding {
             Introduce introduce = new Introduce(known.of(disk.node()).stream().toList());
             for (Member member : directory.members()) {
                 if (member.id() != disk.node()) {
-                    var _ = loop.adopt(transport.call(member.id(), introduce, TIMEOUT_MS))
-                            .thenAccept(answer -> heard(member.id(), answer));
+                    Futures.mayBeRefused(loop.adopt(transport.call(member.id(), introduce, TIMEOUT_MS))
+                            .thenAccept(answer -> heard(member.id(), answer)));
                 }
             }
             loop.schedule(outcome.isDone() ? IDLE_MS : URGENT_MS, this::start);
@@ -154,7 +155,7 @@ final class Founding {
                                 .anyMatch(answer -> answer.of(disk.node()).isPresent() && !isKnownAsFirst(answer)))) {
             outcome.complete(Optional.empty());
         }
-        var _ = save().whenComplete((durable, failure) -> {
+        Futures.whenDone(save(), (durable, failure) -> {
             if (failure != null) {
                 LOG.warn("cannot record the first disks: {}", failure.toString());
             } else if (durable.agreed()) {

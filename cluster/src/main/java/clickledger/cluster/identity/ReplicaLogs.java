@@ -5,6 +5,7 @@ import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.raft.Base;
 import java.io.IOException;
@@ -86,8 +87,8 @@ final class ReplicaLogs {
             }
             lookBack(newcomer, checkpoint, Math.min(2 * delayMs, MAX_LOOK_BACK_MS));
             if (newcomer.log.runs().mark().equals(before)) {
-                var _ = inTurn(() -> loop.blocking(() -> stored.findRetiredVoter(checkpoint)))
-                        .whenComplete((found, failure) -> {
+                Futures.whenDone(
+                        inTurn(() -> loop.blocking(() -> stored.findRetiredVoter(checkpoint))), (found, failure) -> {
                             if (failure != null) {
                                 LOG.warn(
                                         "{} cannot read its retired logs: {}",

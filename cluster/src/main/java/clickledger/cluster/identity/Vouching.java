@@ -7,6 +7,7 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
@@ -120,11 +121,12 @@ final class Vouching {
         Attest attest =
                 new Attest(told.stream().map(log -> log.progressFor(node)).toList());
         // Nobody waits for a node that is out of reach. It is asked again.
-        var _ = loop.adopt(transport.call(node, attest, TIMEOUT_MS)).thenAccept(held -> {
-            for (int i = 0; i < told.size(); i++) {
-                told.get(i).heard(node, held.marks().get(i));
-            }
-        });
+        Futures.mayBeRefused(loop.adopt(transport.call(node, attest, TIMEOUT_MS))
+                .thenAccept(held -> {
+                    for (int i = 0; i < told.size(); i++) {
+                        told.get(i).heard(node, held.marks().get(i));
+                    }
+                }));
     }
 
     private Held hear(int node, Attest attest) {

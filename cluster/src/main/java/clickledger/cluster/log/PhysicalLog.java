@@ -3,6 +3,7 @@ package clickledger.cluster.log;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.raft.Base;
 import clickledger.raft.Entry;
@@ -103,7 +104,7 @@ public final class PhysicalLog implements RaftLog {
         baseIndex = state.base.index();
         voters = state.base.voters();
         noteVoters(stored.entries());
-        var _ = recovered.laterDamage.thenAcceptAsync(this::fail, loop);
+        Futures.orLog(recovered.laterDamage.thenAcceptAsync(this::fail, loop));
     }
 
     @Override
@@ -261,7 +262,7 @@ public final class PhysicalLog implements RaftLog {
     private void beginBatch() {
         if (!busy && isRunning() && !waiting.isEmpty()) {
             busy = true;
-            var _ = loop.blocking(this::writeBatch).whenComplete(this::endBatch);
+            Futures.whenDone(loop.blocking(this::writeBatch), this::endBatch);
         }
     }
 
@@ -335,7 +336,7 @@ public final class PhysicalLog implements RaftLog {
 
     private void closeFiles(CompletableFuture<Done> done) {
         waiting.clear();
-        var _ = deleted.thenCompose(_ -> loop.blocking(() -> {
+        Futures.orLog(deleted.thenCompose(_ -> loop.blocking(() -> {
                     writer.close();
                     return Done.DONE;
                 }))
@@ -343,7 +344,7 @@ public final class PhysicalLog implements RaftLog {
                 .thenRun(() -> {
                     witnesses.closed();
                     done.complete(Done.DONE);
-                });
+                }));
     }
 
     private Done warn(String action, Throwable trouble) {

@@ -1,5 +1,6 @@
 package clickledger.cluster.machine;
 
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import java.util.concurrent.Callable;
@@ -13,13 +14,15 @@ public interface ReplicaLoop extends Loop {
     /** The same outcome, delivered on the loop. */
     default <T> CompletableFuture<T> adopt(CompletableFuture<T> outcome) {
         CompletableFuture<T> onLoop = new CompletableFuture<>();
-        var _ = outcome.whenComplete((value, failure) -> execute(() -> {
-            if (failure == null) {
-                onLoop.complete(value);
-            } else {
-                onLoop.completeExceptionally(Refusal.unwrap(failure));
-            }
-        }));
+        Futures.whenDone(
+                outcome,
+                (value, failure) -> execute(() -> {
+                    if (failure == null) {
+                        onLoop.complete(value);
+                    } else {
+                        onLoop.completeExceptionally(Refusal.unwrap(failure));
+                    }
+                }));
         return onLoop;
     }
 

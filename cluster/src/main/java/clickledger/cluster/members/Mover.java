@@ -2,6 +2,7 @@ package clickledger.cluster.members;
 
 import clickledger.cluster.group.PlaceReplicas;
 import clickledger.cluster.members.Roster.Target;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.TermScope;
@@ -52,7 +53,7 @@ final class Mover {
     private void round(TermScope ofTerm) {
         Roster roster = rosters.get();
         CompletableFuture<?> work = roster.version() == 0 ? CompletableFuture.completedFuture(null) : advance(roster);
-        work.whenComplete((_, _) -> ofTerm.schedule(ROUND_MS, () -> round(ofTerm)));
+        context.loop().whenDone(work, (_, _) -> ofTerm.schedule(ROUND_MS, () -> round(ofTerm)));
     }
 
     private CompletableFuture<?> advance(Roster roster) {
@@ -60,7 +61,7 @@ final class Mover {
             settledVersion = roster.version();
             recheckAtMs = context.loop().elapsedMs() + RECHECK_MS;
             settled.clear();
-            context.shards().callNode(context.node(), new RosterCopy.Offer(roster), TIMEOUT_MS);
+            Futures.mayBeRefused(context.shards().callNode(context.node(), new RosterCopy.Offer(roster), TIMEOUT_MS));
         }
         if (settled.size() == roster.targets().size()) {
             return roster.seats().stream().anyMatch(seat -> seat.duty() == Roster.Duty.LEAVING)

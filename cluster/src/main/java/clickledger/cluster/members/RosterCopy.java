@@ -12,6 +12,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.Format;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.io.IOException;
@@ -125,7 +126,7 @@ public final class RosterCopy {
     }
 
     private void ask(Transport transport, int node) {
-        transport
+        Futures.mayBeRefused(transport
                 .call(node, new Ask(roster.version()), ASK_EVERY_MS)
                 .thenAcceptAsync(
                         newer -> {
@@ -133,7 +134,7 @@ public final class RosterCopy {
                                 adopt(newer.roster());
                             }
                         },
-                        machine.loop());
+                        machine.loop()));
     }
 
     private void adopt(Roster offered) {

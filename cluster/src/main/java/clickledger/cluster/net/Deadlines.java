@@ -1,6 +1,7 @@
 package clickledger.cluster.net;
 
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,7 +44,7 @@ final class Deadlines {
     /** Makes an answer that is worked out on this node fail as a remote one would: with a refusal, and in time. */
     CompletableFuture<?> bounded(CompletableFuture<?> answer, int self, long timeoutMs) {
         CompletableFuture<Object> bounded = new CompletableFuture<>();
-        var _ = answer.whenComplete((value, failure) -> {
+        Futures.whenDone(answer, (value, failure) -> {
             if (failure == null) {
                 bounded.complete(value);
             } else {
@@ -62,7 +63,7 @@ final class Deadlines {
     void unlessDone(CompletableFuture<?> future, long timeoutMs, Runnable action) {
         if (!future.isDone()) {
             Deadline deadline = add(loop.elapsedMs() + timeoutMs, action);
-            future.whenComplete((_, _) -> remove(deadline));
+            Futures.whenDone(future, (_, _) -> remove(deadline));
         }
     }
 

@@ -3,6 +3,7 @@ package clickledger.cluster.net;
 import clickledger.core.replica.Refusal;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -103,7 +104,7 @@ final class Link {
         loop.execute(() -> {
             SslHandler ssl = channel == null ? null : channel.pipeline().get(SslHandler.class);
             if (channel != null && (ssl == null || ssl.handshakeFuture().isDone())) {
-                channel.close();
+                var _ = channel.close();
             }
         });
     }
@@ -162,7 +163,7 @@ final class Link {
     private void opened(Channel opened) {
         connected = true;
         opened.closeFuture().addListener(_ -> closed("closed the connection"));
-        opened.writeAndFlush(Frame.of(0, hello));
+        opened.writeAndFlush(Frame.of(0, hello)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         List.copyOf(calls.values()).forEach(call -> send(opened, call));
         unposted.forEach(frame -> write(opened, frame));
         unposted.clear();

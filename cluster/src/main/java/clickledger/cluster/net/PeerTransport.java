@@ -3,10 +3,12 @@ package clickledger.cluster.net;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.machine.LocalMachine;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
@@ -136,7 +138,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         if (!(cause instanceof IOException)) {
             LOG.warn("dropping the peer connection {}: {}", context.channel().remoteAddress(), cause.toString());
         }
-        context.close();
+        var _ = context.close();
     }
 
     private Link linkFor(int node, Request<?> request) {
@@ -202,9 +204,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 forget(handled);
                 return;
             }
-            handled.thenApply(answer -> Frame.of(callId, answer))
+            Futures.orLog(handled.thenApply(answer -> Frame.of(callId, answer))
                     .exceptionally(failure -> refused(callId, Deadlines.refusal(failure)))
-                    .thenAccept(context::writeAndFlush);
+                    .thenAccept(answer ->
+                            context.writeAndFlush(answer).addListener(ChannelFutureListener.CLOSE_ON_FAILURE)));
         }
 
         private static Frame refused(long callId, Refusal refusal) {

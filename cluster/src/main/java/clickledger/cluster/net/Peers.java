@@ -7,6 +7,7 @@ import clickledger.cluster.time.ClockReading;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.cluster.time.NodeClock;
 import clickledger.core.io.Format;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -180,7 +181,7 @@ public final class Peers {
 
     private void ping(int node, Heartbeat own) {
         long sentMs = loop.elapsedMs();
-        transport.call(node, own, TIMEOUT_MS).whenComplete((answer, failure) -> {
+        Futures.whenDone(transport.call(node, own, TIMEOUT_MS), (answer, failure) -> {
             boolean wasUp = Boolean.TRUE.equals(answering.put(node, failure == null));
             if (failure == null) {
                 clock.heard(node, answer.clock(), sentMs);

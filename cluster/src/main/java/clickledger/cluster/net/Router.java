@@ -2,6 +2,7 @@ package clickledger.cluster.net;
 
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.Format;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -145,8 +146,9 @@ public final class Router implements Shards {
                 failed(triesSeen + 1, new Refusal(Refusal.Code.UNAVAILABLE, shard + " has no leader in reach"));
                 return;
             }
-            callReplica(leader.getAsInt(), shard, request, Math.max(1, deadlineMs - loop.elapsedMs()))
-                    .whenComplete((value, failure) -> {
+            Futures.whenDone(
+                    callReplica(leader.getAsInt(), shard, request, Math.max(1, deadlineMs - loop.elapsedMs())),
+                    (value, failure) -> {
                         if (failure == null) {
                             answer.complete(value);
                         } else {

@@ -9,6 +9,7 @@ import clickledger.cluster.net.Router;
 import clickledger.cluster.net.Transport;
 import clickledger.cluster.time.ClockFile;
 import clickledger.cluster.time.NodeClock;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         RaftHost host = RaftHost.start(config, machine, transport, peers, router, factories);
         router.attach(host);
         Replication replication = new Replication(peers, router, host);
-        var _ = roster.directory().shutOut().thenComposeAsync(replication::shutOut, machine.loop());
+        Futures.orLog(roster.directory().shutOut().thenComposeAsync(replication::shutOut, machine.loop()));
         return replication;
     }
 

@@ -2,6 +2,7 @@ package clickledger.cluster.time;
 
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.SmallFile;
+import clickledger.core.replica.Futures;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,12 +45,12 @@ public final class ClockFile {
         }
         saving = true;
         unsaved = null;
-        var _ = machine.loop()
-                .blocking(() -> {
+        Futures.whenDone(
+                machine.loop().blocking(() -> {
                     SmallFile.write(machine.config(), FILE, FORMAT, next);
                     return next;
-                })
-                .whenComplete((_, failure) -> {
+                }),
+                (_, failure) -> {
                     if (failure != null && !failing) {
                         LOG.warn("cannot save the cluster time: {}", failure.toString());
                     }

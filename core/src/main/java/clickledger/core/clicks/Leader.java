@@ -140,25 +140,27 @@ final class Leader {
         // A deposed leader must not say that there is no void.
         CompletableFuture<?> current =
                 request.onlyIfFound().isEmpty() ? CompletableFuture.completedFuture(Done.DONE) : context.readBarrier();
-        current.thenCompose(_ -> voidLookups.lookUp(request.verdicts()))
-                .exceptionally(failure -> {
-                    String why = context.shard() + " cannot look up clicks now: "
-                            + Refusal.of(failure).getMessage();
-                    throw new Refusal(Refusal.Code.UNAVAILABLE, why);
-                })
-                .thenCompose(found -> {
-                    VerdictScreen screen = new VerdictScreen(request, found, machine.verdictOutlook());
-                    CompletableFuture<Stored> stored = new CompletableFuture<>();
-                    enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
-                    return stored.thenApply(screen::answer);
-                })
-                .whenComplete((stored, failure) -> {
-                    if (failure == null) {
-                        answer.complete(stored);
-                    } else {
-                        answer.completeExceptionally(Refusal.of(failure));
-                    }
-                });
+        context.loop()
+                .whenDone(
+                        current.thenCompose(_ -> voidLookups.lookUp(request.verdicts()))
+                                .exceptionally(failure -> {
+                                    String why = context.shard() + " cannot look up clicks now: "
+                                            + Refusal.of(failure).getMessage();
+                                    throw new Refusal(Refusal.Code.UNAVAILABLE, why);
+                                })
+                                .thenCompose(found -> {
+                                    VerdictScreen screen = new VerdictScreen(request, found, machine.verdictOutlook());
+                                    CompletableFuture<Stored> stored = new CompletableFuture<>();
+                                    enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
+                                    return stored.thenApply(screen::answer);
+                                }),
+                        (stored, failure) -> {
+                            if (failure == null) {
+                                answer.complete(stored);
+                            } else {
+                                answer.completeExceptionally(Refusal.of(failure));
+                            }
+                        });
     }
 
     private void enqueue(Pending pending) {

@@ -149,15 +149,17 @@ public final class ControlReplica implements Replica {
         SortedMap<String, byte[]> states = new TreeMap<>();
         concerns.forEach((name, concern) -> states.put(name, concern.state()));
         long index = appliedIndex;
-        context.save(new Checkpoint(index, Wire.encode(new Saved(states)), List.of()))
-                .whenComplete((_, failure) -> {
-                    saving = false;
-                    savedIndex = failure == null ? index : savedIndex;
-                    if (askedIndex > index) {
-                        checkpoint();
-                    } else if (appliedIndex > savedIndex) {
-                        planCheckpoint();
-                    }
-                });
+        context.loop()
+                .whenDone(
+                        context.save(new Checkpoint(index, Wire.encode(new Saved(states)), List.of())),
+                        (_, failure) -> {
+                            saving = false;
+                            savedIndex = failure == null ? index : savedIndex;
+                            if (askedIndex > index) {
+                                checkpoint();
+                            } else if (appliedIndex > savedIndex) {
+                                planCheckpoint();
+                            }
+                        });
     }
 }

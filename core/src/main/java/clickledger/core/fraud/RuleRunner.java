@@ -90,9 +90,9 @@ final class RuleRunner {
     private void run() {
 
         Stored stored = table.stored(id);
-        sendOutbox(stored)
-                .thenCompose(_ -> stored.rule().isVoiding() ? findMore(stored) : retract(stored))
-                .whenComplete((pauseMs, failure) -> {
+        loop.whenDone(
+                sendOutbox(stored).thenCompose(_ -> stored.rule().isVoiding() ? findMore(stored) : retract(stored)),
+                (pauseMs, failure) -> {
                     problem = failure == null ? null : Refusal.of(failure).getMessage();
                     if (failure != null) {
                         sweep = null;

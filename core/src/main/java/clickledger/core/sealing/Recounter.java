@@ -1,5 +1,6 @@
 package clickledger.core.sealing;
 
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -48,7 +49,7 @@ final class Recounter {
     }
 
     void prepare() {
-        call(new Recounting.Prepare(shard, period), POLL_TIMEOUT_MS);
+        Futures.mayBeRefused(call(new Recounting.Prepare(shard, period), POLL_TIMEOUT_MS));
     }
 
     /** Fails unless the recount has finished. */

@@ -59,7 +59,7 @@ final class Sealer {
         this.period = period;
         this.previous = previous;
         this.term = new TermScope(context.loop());
-        this.waits = new Waits(term);
+        this.waits = new Waits(context.loop(), term);
         this.ledgers = context.spec().shards(ShardId.Kind.LEDGER);
         this.recounters = context.spec().shards(ShardId.Kind.CLICK).stream()
                 .map(shard -> new Recounter(context, shard, period, null))
@@ -77,7 +77,7 @@ final class Sealer {
         BillingCalendar calendar = context.spec().calendar();
         long leftMs = calendar.cutMs(period) - clock.nowMs().orElse(0);
         if (leftMs <= 0 && gaps.hindrance().isEmpty()) {
-            waits.until("the recount and the ledger to agree", this::round);
+            context.loop().orStop(waits.until("the recount and the ledger to agree", this::round));
             return;
         }
         if (!prepared && leftMs <= Math.min(HEAD_START_MS, calendar.graceMs())) {

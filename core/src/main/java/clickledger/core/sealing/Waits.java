@@ -1,5 +1,6 @@
 package clickledger.core.sealing;
 
+import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.TermScope;
 import java.util.ArrayList;
@@ -14,10 +15,12 @@ final class Waits {
     private static final long FIRST_RETRY_MS = 20;
     private static final long LAST_RETRY_MS = 1000;
 
+    private final Loop loop;
     private final TermScope term;
     private final SortedMap<String, String> problems = new TreeMap<>();
 
-    Waits(TermScope term) {
+    Waits(Loop loop, TermScope term) {
+        this.loop = loop;
         this.term = term;
     }
 
@@ -40,7 +43,7 @@ final class Waits {
         if (term.hasEnded()) {
             return;
         }
-        CompletableFuture.completedFuture(what).thenCompose(_ -> step.get()).whenComplete((result, failure) -> {
+        loop.whenDone(CompletableFuture.completedFuture(what).thenCompose(_ -> step.get()), (result, failure) -> {
             if (failure != null) {
                 problems.put(what, String.valueOf(Refusal.of(failure).getMessage()));
                 term.schedule(retryMs, () -> attempt(what, step, done, Math.min(2 * retryMs, LAST_RETRY_MS)));

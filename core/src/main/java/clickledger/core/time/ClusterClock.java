@@ -79,7 +79,7 @@ public final class ClusterClock implements Concern {
     public void leadershipChanged(boolean nowLeading) {
         leading = nowLeading;
         if (leading && replica.spec().manualClock()) {
-            handOn();
+            Futures.mayBeRefused(handOn());
         }
     }
 
@@ -117,7 +117,7 @@ public final class ClusterClock implements Concern {
             replica.loop().schedule(RETRY_MS, () -> {
                 retryPlanned = false;
                 if (leading) {
-                    handOn();
+                    Futures.mayBeRefused(handOn());
                 }
             });
         }

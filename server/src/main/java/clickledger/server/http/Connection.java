@@ -1,6 +1,7 @@
 package clickledger.server.http;
 
 import clickledger.cluster.machine.Elapsed;
+import clickledger.core.replica.Futures;
 import clickledger.server.http.Exchange.Stage;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -133,7 +134,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (!(cause instanceof IOException || cause instanceof DecoderException)) {
             LOG.error("Closing the connection from {}", channel.remoteAddress(), cause);
         }
-        channel.close();
+        var _ = channel.close();
     }
 
     private void receive(Exchange exchange, HttpObject part) {
@@ -223,7 +224,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (inputEnded) {
                 next.clientLeft(true);
             }
-            dispatcher.run(next, loop).thenAcceptAsync(reply -> answered(next, reply), loop);
+            Futures.orLog(dispatcher.run(next, loop).thenAcceptAsync(reply -> answered(next, reply), loop));
         }
         return true;
     }
@@ -263,7 +264,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             seat.endRequests();
         }
         if (!whole) {
-            channel.close();
+            var _ = channel.close();
         }
         boolean endsStream = Objects.requireNonNull(exchange.reply).rest() != null;
         streaming &= !endsStream;
@@ -296,10 +297,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Closing with input unread would reset the connection and lose the last answer, so the client closes first. */
     private void close() {
         if (inputEnded || !(channel instanceof DuplexChannel socket)) {
-            channel.close();
+            var _ = channel.close();
         } else if (closeAtMs == NEVER) {
             closeAtMs = Elapsed.nowMs() + limits.slowMs();
-            socket.shutdownOutput();
+            var _ = socket.shutdownOutput();
         }
     }
 
@@ -307,7 +308,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         long nowMs = Elapsed.nowMs();
         boolean idle = isQuiet() && receiving == null && nowMs - activeAtMs > limits.idleMs();
         if (idle || nowMs >= closeAtMs || writer.isStalled(limits)) {
-            channel.close();
+            var _ = channel.close();
         } else if (requestStartMs != NEVER
                 && channel.config().isAutoRead()
                 && nowMs - requestStartMs > limits.allowedMs(receiving == null ? 0 : receiving.receivedBytes)) {

@@ -66,7 +66,7 @@ final class ConnectionTable {
         if (seated >= limit) {
             Seat old = leastNeeded();
             remove(old);
-            old.channel.close();
+            var _ = old.channel.close();
         }
         Seat seat = new Seat(channel);
         add(seat);

@@ -76,6 +76,7 @@ final class Dispatcher {
     }
 
     /** Runs the handler. The future never fails, and may complete on any thread. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
     CompletableFuture<Reply> run(Exchange exchange, NetworkLoop loop) {
         Body body = Objects.requireNonNull(exchange.body);
         exchange.body = null;

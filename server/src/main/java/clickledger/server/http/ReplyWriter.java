@@ -1,10 +1,12 @@
 package clickledger.server.http;
 
 import clickledger.cluster.machine.Elapsed;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -38,7 +40,8 @@ final class ReplyWriter {
     }
 
     void writeContinue() {
-        channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
     /** Completes when the whole answer has left. The caller flushes. */
@@ -62,7 +65,8 @@ final class ReplyWriter {
         if (chunked) {
             headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
-        channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers));
+        channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers))
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         ChannelPromise done = channel.newPromise();
         stream(reply.body(), rest, done);
         return done;
@@ -83,8 +87,9 @@ final class ReplyWriter {
         channel.flush();
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
     private void pull(Reply.Chunks rest, ChannelPromise done) {
-        CompletableFuture.completedFuture(rest)
+        Futures.orLog(CompletableFuture.completedFuture(rest)
                 .thenApply(Reply.Chunks::next)
                 .thenCompose(Function.<CompletableFuture<Optional<byte[]>>>identity())
                 .whenCompleteAsync(
@@ -97,10 +102,11 @@ final class ReplyWriter {
                             } else if (piece.isPresent()) {
                                 stream(piece.get(), rest, done);
                             } else {
-                                channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT, done);
+                                channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT, done)
+                                        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
                             }
                         },
-                        channel.eventLoop());
+                        channel.eventLoop()));
     }
 
     private ChannelFuture send(Object message, int contentBytes) {

@@ -1,6 +1,7 @@
 package clickledger.server.ingest;
 
 import clickledger.core.clicks.Stored;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -73,9 +74,10 @@ final class ShardQueue<P extends Part> {
     /** The answer is shared out on the thread that brings it, which is cheaper than waking another. */
     private void sendMessage(List<P> parts) {
         long startNs = System.nanoTime();
-        CompletableFuture.completedFuture(parts)
-                .thenCompose(all -> shards.callLeader(shard, join.apply(all), TIMEOUT_MS))
-                .whenComplete((stored, failure) -> shareOut(parts, stored, failure, startNs));
+        Futures.whenDone(
+                CompletableFuture.completedFuture(parts)
+                        .thenCompose(all -> shards.callLeader(shard, join.apply(all), TIMEOUT_MS)),
+                (stored, failure) -> shareOut(parts, stored, failure, startNs));
     }
 
     private void shareOut(List<P> parts, Stored stored, @Nullable Throwable failure, long startNs) {

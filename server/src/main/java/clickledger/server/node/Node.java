@@ -18,6 +18,7 @@ import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Router;
 import clickledger.cluster.node.Replication;
 import clickledger.core.io.FormatCatalog;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.server.admin.auth.TokenCache;
@@ -125,7 +126,7 @@ public final class Node implements AutoCloseable {
                         config.definition().adminTokenSha256(),
                         config.settings().get(Setting.ADMIN_TOKEN) == Setting.Validity.REVOKED),
                 new ConsoleRoutes().routes()));
-        var _ = directory.shutOut().thenAccept(api::refuseAll);
+        Futures.orLog(directory.shutOut().thenAccept(api::refuseAll));
         started.push(() -> host.handOverLeadership().join());
         LOG.info(
                 "node {} of cluster {} has started, on release {}",

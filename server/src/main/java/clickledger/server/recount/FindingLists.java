@@ -95,6 +95,7 @@ public final class FindingLists {
         return submit(reader, () -> page(request));
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
     CompletableFuture<Page> makeAndRead(Read request) {
         Path list = list(request.shard(), request.period());
         CompletableFuture<Done> made = making.computeIfAbsent(list, _ -> submit(maker, () -> make(request)));

@@ -11,6 +11,7 @@ import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting;
@@ -143,8 +144,9 @@ public final class RecountService implements AutoCloseable {
             return recount.result();
         }));
         jobs.put(request, job);
-        job.result()
-                .whenComplete((_, failure) -> CompletableFuture.delayedExecutor(
+        Futures.whenDone(
+                job.result(),
+                (_, failure) -> CompletableFuture.delayedExecutor(
                                 failure == null ? KEEP_RESULT_MS : KEEP_FAILURE_MS, MILLISECONDS, Runnable::run)
                         .execute(() -> forget(request, job)));
         return job;

@@ -42,8 +42,10 @@ final class Backfill {
         Long after = copies.missing().higher(lastTried);
         long number = after == null ? copies.missing().first() : after;
         lastTried = number;
-        obtain(Objects.requireNonNull(catalog.listed(number)), peers())
-                .whenComplete((_, _) -> context.loop().schedule(copies.holdsListed(number) ? 0 : PAUSE_MS, this::next));
+        context.loop()
+                .whenDone(
+                        obtain(Objects.requireNonNull(catalog.listed(number)), peers()),
+                        (_, _) -> context.loop().schedule(copies.holdsListed(number) ? 0 : PAUSE_MS, this::next));
     }
 
     /** If no peer has the files, the raw rows give the same bytes again. */

@@ -65,21 +65,24 @@ final class Lister {
         }
         int writer = writer(tries);
         long timeoutMs = Math.min(FIRST_TIMEOUT_MS * (tries + 1), LONGEST_TIMEOUT_MS);
-        context.shards()
-                .callReplica(writer, context.shard(), new WriteSegment(number), timeoutMs)
-                .thenCompose(segment -> spread(segment, writer, timeoutMs)
-                        .thenCompose(copiers -> check(segment, writer, copiers, timeoutMs)))
-                .whenComplete((segment, failure) -> {
-                    if (failure == null) {
-                        onMajority.put(number, segment);
-                        advance();
-                        return;
-                    }
-                    if ((tries + 1) % TRIES_PER_WARNING == 0) {
-                        LOG.warn("{} can't archive segment {}: {}", context.shard(), number, failure.toString());
-                    }
-                    term.schedule(RETRY_MS, () -> replicate(number, tries + 1));
-                });
+        context.loop()
+                .whenDone(
+                        context.shards()
+                                .callReplica(writer, context.shard(), new WriteSegment(number), timeoutMs)
+                                .thenCompose(segment -> spread(segment, writer, timeoutMs)
+                                        .thenCompose(copiers -> check(segment, writer, copiers, timeoutMs))),
+                        (segment, failure) -> {
+                            if (failure == null) {
+                                onMajority.put(number, segment);
+                                advance();
+                                return;
+                            }
+                            if ((tries + 1) % TRIES_PER_WARNING == 0) {
+                                LOG.warn(
+                                        "{} can't archive segment {}: {}", context.shard(), number, failure.toString());
+                            }
+                            term.schedule(RETRY_MS, () -> replicate(number, tries + 1));
+                        });
     }
 
     /** The leader writes, since its lookups then find the file in its page cache. If it fails, the others take turns. */
@@ -110,9 +113,11 @@ final class Lister {
                 }
             }));
         }
-        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, failure) -> majority.completeExceptionally(
-                        failure == null ? new IllegalStateException("the voters changed") : failure));
+        context.loop()
+                .whenDone(
+                        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)),
+                        (_, failure) -> majority.completeExceptionally(
+                                failure == null ? new IllegalStateException("the voters changed") : failure));
         return majority;
     }
 
@@ -138,10 +143,12 @@ final class Lister {
             ready.add(onMajority.get(number));
         }
         proposing = true;
-        propose.apply(new Listing(ready))
-                .whenComplete((_, failure) -> term.schedule(failure == null ? 0 : RETRY_MS, () -> {
-                    proposing = false;
-                    advance();
-                }));
+        context.loop()
+                .whenDone(
+                        propose.apply(new Listing(ready)),
+                        (_, failure) -> term.schedule(failure == null ? 0 : RETRY_MS, () -> {
+                            proposing = false;
+                            advance();
+                        }));
     }
 }

@@ -4,6 +4,7 @@ import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.HashMap;
@@ -214,7 +215,7 @@ final class LocalCopies implements ArchivedRows {
         if (work == null) {
             CompletableFuture<T> started = start.get();
             running.put(key, started);
-            started.whenComplete((_, _) -> running.remove(key));
+            Futures.whenDone(started, (_, _) -> running.remove(key));
             return started;
         }
         return work;

@@ -92,18 +92,23 @@ final class BatchSender {
             busy = false;
             return;
         }
-        context.shards()
-                .callLeader(ledgerShard, new DeliverBatches(context.shard().index(), batches), TIMEOUT_MS)
-                .whenComplete((applied, failure) -> {
-                    if (failure != null || applied.number() <= acknowledged) {
-                        retry();
-                        return;
-                    }
-                    acknowledged = applied.number();
-                    busy = false;
-                    pause(applied.pauseMs());
-                    wake();
-                });
+        context.loop()
+                .whenDone(
+                        context.shards()
+                                .callLeader(
+                                        ledgerShard,
+                                        new DeliverBatches(context.shard().index(), batches),
+                                        TIMEOUT_MS),
+                        (applied, failure) -> {
+                            if (failure != null || applied.number() <= acknowledged) {
+                                retry();
+                                return;
+                            }
+                            acknowledged = applied.number();
+                            busy = false;
+                            pause(applied.pauseMs());
+                            wake();
+                        });
     }
 
     private void pause(long pauseMs) {

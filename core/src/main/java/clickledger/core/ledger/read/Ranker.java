@@ -141,6 +141,7 @@ public record Ranker(Loop loop, View view, TopAdsQuery query, int maxAds, Boolea
         });
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
     private <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {
         return loop.query(() -> {
                     if (!wanted.getAsBoolean()) {

@@ -183,7 +183,7 @@ final class BatchIntake {
     private void submit(Gather command, List<Delivery> taken) {
         inFlight = true;
         proposals++;
-        context.log(command).whenComplete((_, failure) -> {
+        context.loop().whenDone(context.log(command), (_, failure) -> {
             inFlight = false;
             for (Delivery delivery : taken) {
                 if (failure == null) {

@@ -78,7 +78,7 @@ final class Statements {
     void close(Chain chain) {
         CompletableFuture<Written> previous =
                 periods.isEmpty() ? null : periods.getLast().written();
-        periods.add(new Closed(chain, steps.add(() -> {
+        periods.add(new Closed(chain, steps.submit(() -> {
             Written before = previous == null ? null : previous.resultNow();
             return writeUntilRight(chain, before, FIRST_PAUSE_MS);
         })));

@@ -14,7 +14,12 @@ final class Steps {
         this.loop = loop;
     }
 
-    <T> CompletableFuture<T> add(Supplier<CompletableFuture<T>> step) {
+    <T> void add(Supplier<CompletableFuture<T>> step) {
+        var _ = submit(step);
+    }
+
+    /** Adds a step whose result is wanted. */
+    <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> step) {
         unfinished++;
         CompletableFuture<T> result = last.thenCompose(_ -> step.get());
         last = result.thenRun(() -> unfinished--);

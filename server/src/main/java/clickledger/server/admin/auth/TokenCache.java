@@ -2,6 +2,7 @@ package clickledger.server.admin.auth;
 
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
@@ -81,15 +82,14 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     /** Starts to follow the control shard. */
     public void poll() {
-        refresh()
-                .thenCompose(_ -> passOnAdminRevocation())
-                .exceptionallyCompose(_ -> refreshFromAnyReplica())
-                .whenComplete((_, failure) -> {
+        Futures.whenDone(
+                refresh().thenCompose(_ -> passOnAdminRevocation()).exceptionallyCompose(_ -> refreshFromAnyReplica()),
+                (_, failure) -> {
                     if (failure != null) {
                         LOG.debug("the tokens can't be refreshed now", failure);
                     }
                     if (!worker.isShutdown()) {
-                        worker.schedule(this::poll, loaded ? POLL_MS : FIRST_POLL_MS, TimeUnit.MILLISECONDS);
+                        var _ = worker.schedule(this::poll, loaded ? POLL_MS : FIRST_POLL_MS, TimeUnit.MILLISECONDS);
                     }
                 });
     }

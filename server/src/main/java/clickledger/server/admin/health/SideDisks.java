@@ -55,7 +55,7 @@ public final class SideDisks implements AutoCloseable {
 
     public static SideDisks start(NodeConfig config, Transport transport) {
         SideDisks disks = new SideDisks(config);
-        disks.thread.scheduleWithFixedDelay(disks::measure, 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
+        var _ = disks.thread.scheduleWithFixedDelay(disks::measure, 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
         transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(disks.report));
         return disks;
     }

@@ -62,7 +62,7 @@ public final class Retention implements AutoCloseable {
 
     public static Retention start(NodeConfig config, Shards shards, ReplicaHost host) {
         Retention retention = new Retention(config, shards, host);
-        retention.thread.scheduleWithFixedDelay(retention::poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
+        var _ = retention.thread.scheduleWithFixedDelay(retention::poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
         return retention;
     }
 
@@ -83,6 +83,9 @@ public final class Retention implements AutoCloseable {
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+        } catch (RuntimeException e) {
+            // Thrown further, it would end the polling for good.
+            LOG.error("cannot look for files to move", e);
         }
     }
 
