@@ -28,4 +28,7 @@ Ranges of ids can't divide one id that a stuck sender repeats. So once a range i
 slice of stamps is halved until its corrections fit. Three million retries in 128 MiB with no spill took 32 s, most of it in the passes that close in on the id.
 The property test passes with that mode forced on.
 
+On three real nodes that shared one file system with 950 MB free, so that clicks were refused, a day of 10 million ids sent twice sealed 33 s after its cut, and
+so did a day of one id sent 12 million times. Free space never fell below 710 MB.
+
 The corrections and findings of a pass are saved only while they fit. Without them a descent makes the passes again, and a list of conflicts is refused.
