@@ -44,6 +44,15 @@ The reading also looked hard at these, and found them sound:
 - A member may commit and apply an entry that its own disk lacks. So a checkpoint can be ahead of the log, and a host must call `restore` after each start.
 - A removed voter is never told, and a leader never gives way for a stalled disk. Both are the host's work.
 
+The core departs from the thesis in four places. None bears on safety.
+
+| the thesis | the core | cost |
+|---|---|---|
+| A member that hears a leader ignores requests for votes, unless they carry a transfer's flag | It refuses only pre-votes, so there is no flag | A candidate that has its pre-votes unseats a leader that came meanwhile |
+| Every timeout is random. Ranks were tried and dropped | The first follows a turn, and later ones are random | None seen: a turn gives nobody a right to win |
+| A candidate that times out has lost | It counts votes until its term ends | One more field |
+| One round of heartbeats may serve many reads | Each call starts a round | The host must gather reads |
+
 ## Seeded schedules
 
 A seed draws 1 to 5 founders and up to 3 further members, the limits, and a mix of faults in which each kind is often absent. A storm of 30 to
@@ -161,9 +170,10 @@ unlimited, lose all that is unsynced, and may keep a truncation alone. Appends c
 | ABC | 1 | A, B | C | From empty logs | 2,109 |
 | ABC | 2 | B | | Two reads a leader | 4,981 |
 | ABC | 2 | B | | Trims, and copies of checkpoints at any time | 3,559 |
+| ABC to A | 2 | all | B, C | A may crash too | 2,893,277 |
 | ABC to ABD | 2 | B | B | | 612,323 |
 
-The first eight run in CI. States count the members alone. With their letters the largest case visited 31 million, in nine minutes on six busy cores and a heap of 20 GB.
+The first eight run in CI. States count the members alone. With their letters the last two visited 21 and 31 million, in five and nine minutes on six busy cores, with heaps of 16 and 20 GB.
 
 Breadth first, the third case visited 3.5 million states, and 120,000 once those with the most letters went first. Both orders reached the same 67,902. Not searched: a third
 term together with a change, two changes in a row, five members, learners and heartbeats other than those of reads. So the search can't see, for one, a joint election that needs only the new voters. The seeds do.
@@ -220,7 +230,8 @@ I read the opening comments of the 28 scripts in etcd-io/raft's `testdata` at `c
 | `confchange_disable_validation` | A change holds from when it is appended, not applied, and there is no such switch |
 | The three of `forget_leader` | There is no such call, and no lease |
 
-The thesis's traps are taken from memory, with no copy at hand. These have stories: the durable vote, the rule for later logs, entries of earlier terms, repeated and overtaken
+In the thesis (ongardie/dissertation at `0c10ea1`) I read the errata and the sections on elections, replication, safety, removed servers, joint consensus, pre-votes, reads, pipelining and the basics of
+compaction. What it says of transfers and of installing a snapshot I took from memory. These traps have stories: the durable vote, the rule for later logs, entries of earlier terms, repeated and overtaken
 appends, a follower's commit index, the leader's parallel write, transfers that fail, learners, a change that is overwritten, a leader that removes itself, removed
 members that disturb, pre-votes, the quorum check, reads on a new or deposed leader, and checkpoints that match, differ or are old.
 
