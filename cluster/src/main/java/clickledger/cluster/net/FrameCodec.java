@@ -1,5 +1,6 @@
 package clickledger.cluster.net;
 
+import io.netty.util.ReferenceCountUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -58,10 +59,18 @@ final class FrameCodec {
 
         @Override
         protected void encode(ChannelHandlerContext context, Frame frame, List<Object> out) {
-            for (byte[] payload : frame.payloads()) {
-                addBlock(context, -(payload.length + Integer.BYTES), payload, out);
+            try {
+                for (byte[] payload : frame.payloads()) {
+                    addBlock(context, -(payload.length + Integer.BYTES), payload, out);
+                }
+                addBlock(context, frame.head().length + Integer.BYTES, frame.head(), out);
+            } catch (Throwable failure) {
+                // Netty would write what there is, and the next head would take these payloads for its own.
+                out.forEach(ReferenceCountUtil::release);
+                out.clear();
+                PeerTransport.drop(context, failure);
+                throw failure;
             }
-            addBlock(context, frame.head().length + Integer.BYTES, frame.head(), out);
         }
 
         private static void addBlock(ChannelHandlerContext context, int lengthField, byte[] content, List<Object> out) {

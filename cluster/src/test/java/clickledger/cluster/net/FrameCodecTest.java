@@ -1,5 +1,6 @@
 package clickledger.cluster.net;
 
+import io.netty.buffer.AbstractByteBufAllocator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,6 +89,51 @@ class FrameCodecTest {
 
         assertThat(encode(Frame.of(0, hello)))
                 .isEqualTo(expected.putInt(4, (int) crc.getValue()).array());
+    }
+
+    /** Buffers outside the heap can run out without ending the process. */
+    @Test
+    void aFrameThatIsWrittenInPartLendsItsPayloadsToNoOther() {
+        EmbeddedChannel sender = caller();
+        sender.config().setAllocator(new AbstractByteBufAllocator() {
+            private int buffers;
+
+            @Override
+            public ByteBuf ioBuffer(int capacity) {
+                if (++buffers == 2) {
+                    throw new OutOfMemoryError("Cannot reserve direct buffer memory");
+                }
+                return Unpooled.buffer(capacity);
+            }
+
+            @Override
+            protected ByteBuf newHeapBuffer(int capacity, int maxCapacity) {
+                return Unpooled.buffer(capacity, maxCapacity);
+            }
+
+            @Override
+            protected ByteBuf newDirectBuffer(int capacity, int maxCapacity) {
+                return newHeapBuffer(capacity, maxCapacity);
+            }
+
+            @Override
+            public boolean isDirectBufferPooled() {
+                return false;
+            }
+        });
+        Inner second = new Inner(List.of(bytes(2000)), new long[0]);
+        sender.writeOneOutbound(Frame.of(1, new Inner(List.of(bytes(2000)), new long[0])));
+        sender.writeOneOutbound(Frame.of(2, second));
+        sender.flush();
+        sender.runPendingTasks();
+
+        EmbeddedChannel receiver = caller();
+        sender.outboundMessages().forEach(receiver::writeInbound);
+        assertThat(receiver.inboundMessages())
+                .allSatisfy(frame -> assertThat(((Frame) frame).message())
+                        .usingRecursiveComparison()
+                        .isEqualTo(second));
+        assertThat(sender.isOpen()).isFalse();
     }
 
     private byte[] bytes(int length) {
