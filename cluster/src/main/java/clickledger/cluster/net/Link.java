@@ -40,7 +40,7 @@ final class Link {
 
     private final EventLoop loop;
     private final Hello hello;
-    private final Supplier<InetSocketAddress> address;
+    private final Supplier<CompletableFuture<InetSocketAddress>> address;
     private final @Nullable SslContext tls;
     private final ChannelGroup channels;
     private final Executor decoders;
@@ -51,12 +51,13 @@ final class Link {
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final List<Frame> unposted = new ArrayList<>();
     private @Nullable Channel channel;
+    private boolean lookingUp;
     private boolean connected;
 
     Link(
             EventLoop loop,
             Hello hello,
-            Supplier<InetSocketAddress> address,
+            Supplier<CompletableFuture<InetSocketAddress>> address,
             @Nullable SslContext tls,
             ChannelGroup channels,
             Executor decoders) {
@@ -134,6 +135,23 @@ final class Link {
     }
 
     private void connect() {
+        if (!lookingUp) {
+            lookingUp = true;
+            var _ = address.get()
+                    .whenCompleteAsync(
+                            (found, failure) -> {
+                                lookingUp = false;
+                                if (failure == null) {
+                                    connect(found);
+                                } else {
+                                    closed("cannot be reached");
+                                }
+                            },
+                            loop);
+        }
+    }
+
+    private void connect(InetSocketAddress found) {
         var connecting = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
@@ -149,7 +167,7 @@ final class Link {
                         opened.pipeline().addLast(new Answers());
                     }
                 })
-                .connect(address.get());
+                .connect(found);
         channel = connecting.channel();
         connecting.addListener(done -> {
             if (done.isSuccess()) {

@@ -1,5 +1,7 @@
 package clickledger.cluster.net;
 
+import clickledger.cluster.machine.NodeLoop;
+import java.net.InetAddress;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.machine.LocalMachine;
@@ -39,6 +41,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private final String clusterId;
     private final Directory directory;
     private final @Nullable Tls tls;
+    private final NodeLoop loop;
     private final EventLoopGroup threads;
     private final Executor decoders;
     private final ChannelGroup channels;
@@ -57,10 +60,11 @@ public final class PeerTransport implements Transport, AutoCloseable {
         this.clusterId = clusterId;
         this.directory = directory;
         this.tls = tls;
+        loop = machine.loop();
         threads = machine.peerThreads();
         decoders = machine.background();
         channels = new DefaultChannelGroup(threads.next(), true);
-        deadlines = new Deadlines(machine.loop());
+        deadlines = new Deadlines(loop);
     }
 
     /** Starts to accept connections. A request whose handler is not there yet is refused. */
@@ -153,10 +157,18 @@ public final class PeerTransport implements Transport, AutoCloseable {
         return new Link(
                 threads.next(),
                 directory.hello(clusterId, member.id()),
-                () -> SettingText.address(member.peerAddress()),
+                () -> lookUp(member),
                 tls == null ? null : tls.client(),
                 channels,
                 decoders);
+    }
+
+    /** Netty would wait for the name server on a thread that carries heartbeats, or on the node's loop. */
+    private CompletableFuture<InetSocketAddress> lookUp(Member member) {
+        return loop.blocking(() -> {
+            InetSocketAddress named = SettingText.address(member.peerAddress());
+            return new InetSocketAddress(InetAddress.getByName(named.getHostString()), named.getPort());
+        });
     }
 
     private CompletableFuture<?> dispatch(int fromNode, Object request) {

@@ -66,6 +66,26 @@ class RouterTest {
     }
 
     @Test
+    void aSlowNameServerHoldsUpNoThreadThatRaftNeeds() {
+        nodes.get(1).transport.serve(Ask.class, (_, _) -> CompletableFuture.completedFuture(new Answer(2)));
+        Member named = new Member(2, members.get(1).peerAddress().replace("127.0.0.1", SlowNames.NAME), "", "");
+        LocalMachine machine = nodes.getFirst().machine;
+        Directory directory = new Directory(1, 0, List.of(members.getFirst(), named));
+        try (PeerTransport transport = new PeerTransport(1, "test", directory, null, machine)) {
+            CompletableFuture<Answer> answer = transport.call(2, new Ask(), 2 * PATIENT_MS);
+            try {
+                assertThat(SlowNames.ASKED).succeedsWithin(Duration.ofMillis(PATIENT_MS));
+                machine.peerThreads()
+                        .forEach(thread ->
+                                assertThat(thread.submit(() -> {})).succeedsWithin(Duration.ofMillis(PATIENT_MS)));
+            } finally {
+                SlowNames.ANSWER.complete(InetAddress.getLoopbackAddress());
+            }
+            assertThat(answer.join()).isEqualTo(new Answer(2));
+        }
+    }
+
+    @Test
     void leavesAHungLeaderOnceAnotherIsElected() {
         CompletableFuture<Void> asked = new CompletableFuture<>();
         nodes.get(1).lead(1, () -> {
