@@ -249,7 +249,7 @@ public final class RaftMember {
             leadership.settle();
             feed();
             release();
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             fail(e);
         }
     }

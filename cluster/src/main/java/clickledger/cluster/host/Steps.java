@@ -50,7 +50,7 @@ final class Steps {
                 }
             }
             all.complete(Done.DONE);
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             all.completeExceptionally(e);
         }
     }

@@ -87,7 +87,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
     }
 
     /** Once the machine is closed it drops every task, as a crash would. */
-    private record OnEventLoop(EventLoop thread, Executor pool) implements NodeLoop {
+    record OnEventLoop(EventLoop thread, Executor pool) implements NodeLoop {
         @Override
         public void execute(Runnable task) {
             unlessClosed(() -> thread.execute(task));
@@ -113,15 +113,22 @@ public final class LocalMachine implements Machine, AutoCloseable {
         @Override
         public <T> CompletableFuture<T> blocking(Callable<T> work) {
             CompletableFuture<T> outcome = new CompletableFuture<>();
-            unlessClosed(() -> pool.execute(() -> {
-                try {
-                    T value = work.call();
-                    execute(() -> outcome.complete(value));
-                } catch (Throwable failure) {
-                    execute(() -> outcome.completeExceptionally(failure));
-                }
-            }));
+            try {
+                pool.execute(() -> run(work, outcome));
+            } catch (Throwable noThread) {
+                // Callers note that work is under way, and would wait for it for ever.
+                execute(() -> outcome.completeExceptionally(noThread));
+            }
             return outcome;
+        }
+
+        private <T> void run(Callable<T> work, CompletableFuture<T> outcome) {
+            try {
+                T value = work.call();
+                execute(() -> outcome.complete(value));
+            } catch (Throwable failure) {
+                execute(() -> outcome.completeExceptionally(failure));
+            }
         }
 
         private void unlessClosed(Runnable submit) {

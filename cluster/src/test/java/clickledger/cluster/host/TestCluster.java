@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.machine.NodeLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.ClusterDefinition;
@@ -283,6 +284,10 @@ final class TestCluster implements AutoCloseable {
                 machine = null;
                 transport = null;
             }
+        }
+
+        NodeLoop loop() {
+            return machine.loop();
         }
 
         boolean isRunning() {
