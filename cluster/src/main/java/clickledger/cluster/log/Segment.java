@@ -1,5 +1,6 @@
 package clickledger.cluster.log;
 
+import org.jspecify.annotations.Nullable;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.UnreadableException;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.util.regex.Pattern;
 /** One numbered file of a log. Its name says whether it is the last. One thread changes it, and any may read it. */
 final class Segment {
     private static final Pattern NAME = Pattern.compile("log_(inprogress_)?(\\d{1,18})");
+    /** Entries are read in order, and no cache reads ahead for direct I/O. A replay must not wait for the disk at each. */
+    private static final int READ_AHEAD_BYTES = 128 << 10;
 
     final long number;
 
@@ -27,6 +30,19 @@ final class Segment {
     private final Consumer<UnreadableException> onDamage;
     private volatile boolean inProgress;
     private volatile boolean dropped;
+    private volatile @Nullable Window ahead;
+
+    /** A part of the file. Records never change, so one that is sound in here is right. */
+    private record Window(int offset, byte[] bytes) {
+        boolean holds(int start) {
+            int at = start - offset;
+            return at >= 0 && at < bytes.length && bytes[at] != 0 && RecordFormat.end(bytes, at) <= bytes.length;
+        }
+
+        boolean holdsSound(int start) {
+            return holds(start) && RecordFormat.isSound(bytes, start - offset);
+        }
+    }
 
     Segment(Disk disk, String folder, long number, boolean inProgress, Consumer<UnreadableException> onDamage) {
         this.disk = disk;
@@ -86,11 +102,9 @@ final class Segment {
         int payloadEnd = RecordFormat.PAYLOAD_OFFSET + payloadBytes;
         return () -> {
             try {
-                byte[] record = read(start, payloadEnd + RecordFormat.TAIL_BYTES);
-                if (!RecordFormat.isSound(record, 0)) {
-                    throw damaged("the record at byte " + start + " fails its checksum");
-                }
-                return Arrays.copyOfRange(record, RecordFormat.PAYLOAD_OFFSET, payloadEnd);
+                Window window = windowOn(start, payloadEnd + RecordFormat.TAIL_BYTES);
+                int at = start - window.offset();
+                return Arrays.copyOfRange(window.bytes(), at + RecordFormat.PAYLOAD_OFFSET, at + payloadEnd);
             } catch (UnreadableException e) {
                 if (dropped) {
                     throw new IOException("the entry has left the log", e);
@@ -103,6 +117,19 @@ final class Segment {
 
     UnreadableException damaged(String problem) {
         return new UnreadableException(disk.describe(path()), problem);
+    }
+
+    /** Bytes that hold the record, checked. They are kept for as long as they hold the next one too. */
+    private Window windowOn(int start, int recordBytes) throws IOException {
+        Window window = ahead;
+        if (window == null || !window.holdsSound(start)) {
+            window = new Window(start, read(start, Math.max(recordBytes, READ_AHEAD_BYTES)));
+            if (!window.holdsSound(start)) {
+                throw damaged("the record at byte " + start + " fails its checksum");
+            }
+        }
+        ahead = window.holds(start + recordBytes) ? window : null;
+        return window;
     }
 
     private byte[] read(long offset, int maxLength) throws IOException {

@@ -1,5 +1,8 @@
 package clickledger.cluster.log;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.lang.reflect.Proxy;
 import static clickledger.cluster.log.TestLog.OTHER;
 import static clickledger.cluster.log.TestLog.SELF;
 import static clickledger.cluster.log.TestLog.command;
@@ -38,6 +41,30 @@ class PhysicalLogTest {
 
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
     private long runs;
+
+    /** No cache reads ahead for a direct read, so a follower that got one entry for each would never catch up. */
+    @Test
+    void entriesThatAreReadInOrderShareTheirReads() throws IOException {
+        AtomicInteger reads = new AtomicInteger();
+        Disk counting = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    reads.addAndGet(method.getName().equals("readUncached") ? 1 : 0);
+                    return method.invoke(disk, arguments);
+                });
+        TestLog log = new TestLog(counting, Base.EMPTY, 1, LogFolder.SEGMENT_BYTES);
+        // The second half is written after a read has met the end of the first.
+        for (int first : List.of(0, 1000)) {
+            Entry[] entries = IntStream.range(first, first + 1000)
+                    .mapToObj(i -> command(1, 1 + i % 700))
+                    .toArray(Entry[]::new);
+            List<String> written = Arrays.stream(entries).map(TestLog::describe).toList();
+            log.append(first, entries);
+            Arrays.stream(entries).forEach(entry -> ((LogPayload) ((Entry.Command) entry).payload()).release());
+
+            assertThat(Arrays.stream(entries).map(TestLog::describe)).isEqualTo(written);
+        }
+        assertThat(reads.get()).isBetween(2, 20);
+    }
 
     @Test
     void aRealDiskKeepsTheLargestEntryAndRecoveryKeepsNoPayload(@TempDir Path root) throws IOException {
