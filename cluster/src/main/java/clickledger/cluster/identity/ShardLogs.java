@@ -28,11 +28,12 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
     /** In place of a node, for the mark of a log that was disowned. */
     private static final int NOBODY = 0;
 
-    /** Whether it has a log, or had one and has not deleted it. */
+    /** Whether it has a log, or had one and has not deleted it and the replica's files. */
     boolean isExpected() throws IOException {
         return marks.notes(shard).stream().anyMatch(note -> note.key().node() == node && !note.deleted())
                 || !data.list(retiredFolder()).isEmpty()
-                || data.exists(current().path());
+                || data.exists(current().path())
+                || data.exists(shard + "/files");
     }
 
     void found(MemberId self, Base base) throws IOException {

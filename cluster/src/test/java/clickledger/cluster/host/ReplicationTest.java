@@ -190,6 +190,19 @@ class ReplicationTest {
     }
 
     @Test
+    void aStartFinishesTheDeletionOfAReplicaThatHasMoved() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            Node left = cluster.node(3);
+            place(cluster, List.of(1, 2));
+            await().until(() -> !Files.exists(left.shardFile("")));
+            left.stop();
+            Files.writeString(Files.createDirectories(left.shardFile("files")).resolve("numbers-0"), "left over");
+            left.start();
+            await().until(() -> !Files.exists(left.shardFile("")));
+        }
+    }
+
+    @Test
     void aVoterThatMissedAMoveElectsTheNewcomer() throws IOException {
         try (TestCluster cluster = TestCluster.started(root, 4, 3)) {
             cluster.add(3, 0);
