@@ -120,7 +120,11 @@ final class Recovery {
             skipped = own == null || !suspects.isEmpty() ? Set.of() : oldParts(own);
             return repairFiles(own)
                     .thenCompose(_ -> needsCopy(own == null ? -1 : own.index()))
-                    .thenCompose(needed -> needed ? copyCheckpoint(1) : Steps.done());
+                    .thenCompose(needed -> needed ? copyCheckpoint(1) : dropDamagedCheckpoint());
+        }
+
+        private CompletableFuture<Done> dropDamagedCheckpoint() {
+            return folder.hasDamagedCheckpoint() ? loop.blocking(folder::deleteCheckpoint) : Steps.done();
         }
 
         /** With no cure for lost files in reach it starts anyway: every read is checked, so it serves what it can and no more. */

@@ -5,6 +5,7 @@ import clickledger.cluster.machine.SmallFile;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.Optional;
@@ -17,6 +18,7 @@ final class ShardFolder {
     private final Disk disk;
     private final ShardId shard;
     private volatile @Nullable StoredCheckpoint checkpoint;
+    private volatile boolean damaged;
 
     ShardFolder(Disk disk, ShardId shard) {
         this.disk = disk;
@@ -50,15 +52,28 @@ final class ShardFolder {
         return isCopying() ? Optional.empty() : stored();
     }
 
-    /** Reads the checkpoint again. A damaged one is deleted, and then the exception says so. */
+    /** Reads the checkpoint again. A damaged one stays, since it may be the only one and a later read may succeed. */
     synchronized void load() throws IOException {
         checkpoint = null;
+        damaged = false;
         try {
             checkpoint = usable().orElse(null);
         } catch (DamagedFileException | UnreadableException e) {
-            disk.delete(shard + "/checkpoint");
+            damaged = true;
             throw new DamagedFileException(shard + "/checkpoint", e.toString());
         }
+    }
+
+    /** Whether the last {@link #load} met a damaged checkpoint. It doesn't wait. */
+    boolean hasDamagedCheckpoint() {
+        return damaged;
+    }
+
+    /** Before a replica starts without it, and changes the files that it names. */
+    synchronized Done deleteCheckpoint() throws IOException {
+        checkpoint = null;
+        disk.delete(shard + "/checkpoint");
+        return Done.DONE;
     }
 
     /** Writes the checkpoint again if the stored one is not sound, and says whether it had to. */
@@ -95,8 +110,7 @@ final class ShardFolder {
 
     /** The log must be gone already. What a replica never writes stays. */
     synchronized void delete() throws IOException {
-        checkpoint = null;
-        disk.delete(shard + "/checkpoint");
+        deleteCheckpoint();
         disk.delete(shard + "/copying");
         disk.delete(filesOf(shard));
         if (disk.list(shard.toString()).stream().allMatch(name -> name.endsWith(".draft"))) {

@@ -1,6 +1,5 @@
 package clickledger.cluster.log;
 
-import org.jspecify.annotations.Nullable;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.UnreadableException;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One numbered file of a log. Its name says whether it is the last. One thread changes it, and any may read it. */
 final class Segment {

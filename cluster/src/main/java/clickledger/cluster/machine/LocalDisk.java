@@ -79,10 +79,10 @@ public final class LocalDisk implements Disk {
 
     @Override
     public byte[] readUncached(String path, long offset, int maxLength) throws IOException {
+        int unitBytes = blockBytes();
         return reading(path, file -> {
             try (FileChannel channel = DirectFile.openToRead(file)) {
-                return DirectFile.read(
-                        channel, blockBytes(), offset, Math.clamp(channel.size() - offset, 0, maxLength));
+                return DirectFile.read(channel, unitBytes, offset, Math.clamp(channel.size() - offset, 0, maxLength));
             }
         });
     }
@@ -231,13 +231,18 @@ public final class LocalDisk implements Disk {
         return resolve(path).toString();
     }
 
-    /** Tells damage from a passing error, for which Java has only the system's words. */
+    /**
+     * Tells damage from a passing error. For a failure to open or list, Java has only the system's words. Any failed read of an open
+     * file is damage: direct I/O passes on the device's own error, such as ENODATA for a bad sector.
+     */
     private <T> T reading(String path, Read<T> read) throws IOException {
         try {
             return read.from(resolve(path));
         } catch (IOException e) {
             String message = String.valueOf(e.getMessage());
-            throw DAMAGE.matcher(message).find() ? new UnreadableException(describe(path), message) : e;
+            boolean damage =
+                    e.getClass() == IOException.class || DAMAGE.matcher(message).find();
+            throw damage ? new UnreadableException(describe(path), message) : e;
         }
     }
 

@@ -1,11 +1,10 @@
 package clickledger.cluster.net;
 
-import clickledger.cluster.machine.NodeLoop;
-import java.net.InetAddress;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.core.replica.Futures;
+import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import io.netty.bootstrap.ServerBootstrap;
@@ -20,6 +19,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;

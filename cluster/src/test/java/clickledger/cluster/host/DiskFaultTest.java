@@ -165,6 +165,45 @@ class DiskFaultTest {
     }
 
     @Test
+    void aCheckpointThatIsUnreadableForAWhileIsNotThrownAway() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1, 1)) {
+            Node node = cluster.node(1);
+            node.settings.put("log.keep", "1k");
+            node.start();
+            cluster.add(25, 1 << 20);
+            await().ignoreExceptions().until(() -> node.logFiles("log_").size() <= 2);
+            node.stop();
+            byte[] sound = Files.readAllBytes(node.shardFile("checkpoint"));
+            flipBit(node.shardFile("checkpoint"), 20);
+            node.start();
+            await().until(() -> node.router
+                            .callNode(1, new HostReport.Read(), TestCluster.PATIENT_MS)
+                            .join()
+                            .replicaFailures()
+                    > 0);
+
+            Files.write(node.shardFile("checkpoint"), sound, StandardOpenOption.WRITE);
+            cluster.assertNothingLost();
+        }
+    }
+
+    /** A bad sector fails a direct read in other words than a cached one, and in the machine's language. */
+    @Test
+    void aLogThatOpensButCannotBeReadIsDamagedWhateverTheSystemCallsThat() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            cluster.add(5, 0);
+            Node node = cluster.node(2);
+            node.stop();
+            Path origin = node.logFiles("raft-meta").getFirst();
+            Files.delete(origin);
+            Files.createDirectory(origin);
+            node.start();
+            await().until(node::serves);
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
     void aRollThatAPowerCutInterruptedCostsNoVote() throws IOException {
         try (TestCluster cluster = TestCluster.started(root, 1, 1)) {
             cluster.add(5, 0);

@@ -29,7 +29,8 @@ class ErrorTest {
             Payload failing = () -> {
                 throw NO_THREAD;
             };
-            node.loop().execute(() -> member.leadership().propose(member.status().term(), failing, () -> {}));
+            node.loop()
+                    .execute(() -> member.leadership().propose(member.status().term(), failing, () -> {}));
 
             await().until(member.failure()::isDone);
             cluster.assertNothingLost();

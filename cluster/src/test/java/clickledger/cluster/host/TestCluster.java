@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.machine.NodeLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.config.ClusterDefinition;
@@ -12,6 +11,7 @@ import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.LocalMachine;
+import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.cluster.net.Peers;

@@ -1,8 +1,5 @@
 package clickledger.cluster.log;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.lang.reflect.Proxy;
 import static clickledger.cluster.log.TestLog.OTHER;
 import static clickledger.cluster.log.TestLog.SELF;
 import static clickledger.cluster.log.TestLog.command;
@@ -22,6 +19,7 @@ import clickledger.raft.Voters;
 import clickledger.raft.Write;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -31,6 +29,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

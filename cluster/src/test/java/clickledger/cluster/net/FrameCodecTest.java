@@ -1,11 +1,11 @@
 package clickledger.cluster.net;
 
-import io.netty.buffer.AbstractByteBufAllocator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
+import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
