@@ -18,8 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Only a full heap ends the process. After any other {@link Error}, nothing may go on half done or wait for ever. */
 class ErrorTest {
-    private static final Error NO_THREAD = new OutOfMemoryError("unable to create native thread");
-
     @Test
     void anErrorInTheMiddleOfRaftOpensTheLogAgain(@TempDir Path root) throws IOException {
         try (TestCluster cluster = TestCluster.started(root, 1, 1)) {
@@ -27,7 +25,7 @@ class ErrorTest {
             Node node = cluster.node(1);
             RaftMember member = node.host.member(SHARD).orElseThrow();
             Payload failing = () -> {
-                throw NO_THREAD;
+                throw new OutOfMemoryError("unable to create native thread");
             };
             node.loop()
                     .execute(() -> member.leadership().propose(member.status().term(), failing, () -> {}));
@@ -42,7 +40,7 @@ class ErrorTest {
         CompletableFuture<Done> first = new CompletableFuture<>();
         CompletableFuture<Done> all = Steps.drain(new ArrayDeque<>(List.of(1, 2)), step -> {
             if (step == 2) {
-                throw NO_THREAD;
+                throw new OutOfMemoryError("unable to create native thread");
             }
             return first;
         });
