@@ -7,7 +7,6 @@ import clickledger.faults.history.Entry;
 import clickledger.faults.history.Event.CountsRead;
 import clickledger.faults.history.Event.Shown;
 import clickledger.faults.history.Event.Write;
-import clickledger.faults.history.Item.Click;
 import clickledger.faults.history.Outcome;
 import clickledger.faults.history.Row;
 import clickledger.faults.history.Window;
@@ -44,9 +43,7 @@ record AcceptedClicksSurvive(Evidence evidence, Findings findings) {
                 rows);
         findings.require(
                 Rule.ANSWER_FITS_STAMP,
-                delivery.item() instanceof Click click
-                        ? rows.stream().anyMatch(row -> Recount.isValid(click, row.stampMs()) == confirmed)
-                        : confirmed,
+                rows.stream().anyMatch(row -> evidence.recount.rejects(row) != confirmed),
                 delivery,
                 rows);
     }

@@ -16,10 +16,7 @@ import java.util.Set;
 record EntriesNeverChange(Evidence evidence, Findings findings) {
     private record Ad(long advertiser, long ad) {}
 
-    /** Verdicts are netted within a publish, so only their sum is fixed by the archive. */
-    private record Bucket(Window window, LocalDate billingPeriod, String reasons) {
-        static final String VERDICTS = "fraud or reinstated";
-    }
+    private record Bucket(Window window, LocalDate billingPeriod, String reason) {}
 
     void check() {
         List<LedgerRead> reads = evidence.all(LedgerRead.class);
@@ -83,16 +80,14 @@ record EntriesNeverChange(Evidence evidence, Findings findings) {
                         entry -> new Bucket(
                                 entry.window(),
                                 entry.billingPeriod(),
-                                Set.of("fraud", "reinstated").contains(entry.reason())
-                                        ? Bucket.VERDICTS
-                                        : entry.reason()),
+                                entry.reason()),
                         Entry::delta),
                 Evidence.sum(
                         evidence.changes(),
                         change -> new Bucket(
                                 change.window(),
                                 change.billingPeriod(),
-                                change.isClick() ? change.lateness() : Bucket.VERDICTS),
+                                change.reason()),
                         Change::delta));
     }
 }

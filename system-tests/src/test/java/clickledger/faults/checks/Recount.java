@@ -13,13 +13,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * A third reading of {@code docs/counting.md}, sharing nothing with the fast path or with the product's recount. It
- * leaves out the 60-day limits and verdicts' advertisers, which no recorded history has.
+ * leaves out the 60-day limits, which no recorded history reaches.
  */
 final class Recount {
     private static final long DAY_MS = 86_400_000;
@@ -32,8 +30,11 @@ final class Recount {
             return delta.gross() == 1;
         }
 
-        /** The reason of the entry that must hold a click. */
-        String lateness() {
+        /** The reason of the entry that must hold it. */
+        String reason() {
+            if (!isClick()) {
+                return delta.voided() > 0 ? "fraud" : "reinstated";
+            }
             return cause.stampMs() > window.startMs() + 120_000 ? "late" : "on_time";
         }
     }
@@ -41,6 +42,7 @@ final class Recount {
     private final Billing billing;
     private final List<Change> changes = new ArrayList<>();
     private final Map<LocalDate, Long> conflicts = new HashMap<>();
+    private final Set<Row> rejectedVoids = new HashSet<>();
 
     /** Rows come in log order. Grouping them over all shards makes an id that was routed twice count once here. */
     Recount(Billing billing, List<Row> rows) {
@@ -59,7 +61,7 @@ final class Recount {
         }
     }
 
-    static boolean isValid(Click attempt, long stampMs) {
+    private static boolean isValid(Click attempt, long stampMs) {
         return attempt.eventMs() >= stampMs - DAY_MS && attempt.eventMs() <= stampMs + LEAD_MS;
     }
 
@@ -71,13 +73,23 @@ final class Recount {
         return conflicts.getOrDefault(period, 0L);
     }
 
+    /** Whether the rules refuse this stored click or verdict. */
+    boolean rejects(Row row) {
+        return row.item() instanceof Click attempt ? !isValid(attempt, row.stampMs()) : rejectedVoids.contains(row);
+    }
+
+    /** A valid attempt's event time, and the click that it is or repeats. */
+    private record Attempt(long eventMs, Click click) {}
+
+    private record Waiting(Verdict verdict, long sinceMs) {}
+
     /** All that happened to one id. */
     private final class Story {
         private final List<Click> clicks = new ArrayList<>();
-        private final Map<Long, Click> clicksByAttemptTime = new HashMap<>();
-        private final Set<String> voidsSeen = new HashSet<>();
+        private final List<Attempt> attempts = new ArrayList<>();
+        private final Map<String, Verdict> voidsSeen = new HashMap<>();
         private final Set<String> retracted = new HashSet<>();
-        private final Map<Verdict, Long> waitingSinceMs = new HashMap<>();
+        private final Map<String, Waiting> waiting = new HashMap<>();
         private final Map<String, Click> standingVoids = new HashMap<>();
         private long lastValidMs;
 
@@ -85,25 +97,25 @@ final class Recount {
             if (!isValid(attempt, row.stampMs())) {
                 return;
             }
-            boolean duplicate = inHorizon(row);
-            lastValidMs = row.stampMs();
-            if (duplicate) {
-                Click click = clicks.getLast();
-                if (click.advertiser() != attempt.advertiser()
-                        || click.ad() != attempt.ad()
-                        || click.costMicros() != attempt.costMicros()) {
-                    conflicts.merge(billing.billingPeriod(attempt.eventMs(), row.stampMs()), 1L, Long::sum);
-                }
-            } else {
+            if (!inHorizon(row)) {
                 clicks.add(attempt);
                 change(attempt, new Figures(1, 0, attempt.costMicros()), row);
             }
-            clicksByAttemptTime.put(attempt.eventMs(), clicks.getLast());
-            for (Verdict waiting : List.copyOf(waitingSinceMs.keySet())) {
-                boolean names =
-                        waiting.eventMs() == null || Math.abs(waiting.eventMs() - attempt.eventMs()) <= HORIZON_MS;
-                if (names && row.stampMs() - waitingSinceMs.remove(waiting) <= DAY_MS) {
-                    place(waiting.verdictId(), clicks.getLast(), row);
+            lastValidMs = row.stampMs();
+            Click click = clicks.getLast();
+            attempts.add(new Attempt(attempt.eventMs(), click));
+            if (click.advertiser() != attempt.advertiser()
+                    || click.ad() != attempt.ad()
+                    || click.costMicros() != attempt.costMicros()) {
+                conflicts.merge(billing.billingPeriod(attempt.eventMs(), row.stampMs()), 1L, Long::sum);
+            }
+            for (Waiting one : List.copyOf(waiting.values())) {
+                Verdict verdict = one.verdict();
+                if (row.stampMs() - one.sinceMs() <= DAY_MS
+                        && mayName(verdict, click)
+                        && (verdict.eventMs() == null || Math.abs(verdict.eventMs() - attempt.eventMs()) <= HORIZON_MS)) {
+                    waiting.remove(verdict.verdictId());
+                    place(verdict.verdictId(), click, row);
                 }
             }
         }
@@ -112,35 +124,63 @@ final class Recount {
             String verdictId = verdict.verdictId();
             if (verdict.retracts()) {
                 retracted.add(verdictId);
-                waitingSinceMs.keySet().removeIf(waiting -> waiting.verdictId().equals(verdictId));
+                waiting.remove(verdictId);
                 Click click = standingVoids.remove(verdictId);
                 if (click != null && !standingVoids.containsValue(click)) {
                     change(click, new Figures(1, -1, click.costMicros()), row);
                 }
-            } else if (!voidsSeen.contains(verdictId) && !retracted.contains(verdictId)) {
-                List<Click> named = named(verdict, row);
-                if (named.isEmpty()) {
-                    voidsSeen.add(verdictId);
-                    waitingSinceMs.put(verdict, row.stampMs());
-                } else if (named.size() == 1) {
-                    voidsSeen.add(verdictId);
-                    place(verdictId, named.getFirst(), row);
+            } else if (voidsSeen.containsKey(verdictId)) {
+                if (!voidsSeen.get(verdictId).equals(verdict)) {
+                    rejectedVoids.add(row);
                 }
+            } else if (retracted.contains(verdictId)) {
+                voidsSeen.put(verdictId, verdict);
+            } else {
+                addNewVoid(verdict, row);
             }
         }
 
-        private List<Click> named(Verdict verdict, Row row) {
-            if (verdict.eventMs() == null) {
-                return inHorizon(row) ? List.of(clicks.getLast()) : List.of();
+        private void addNewVoid(Verdict verdict, Row row) {
+            List<Click> named = namedBy(verdict, row);
+            if (named.size() > 1) {
+                rejectedVoids.add(row);
+                return;
             }
-            long nearestMs = clicksByAttemptTime.keySet().stream()
-                    .mapToLong(timeMs -> Math.abs(timeMs - verdict.eventMs()))
+            voidsSeen.put(verdict.verdictId(), verdict);
+            if (named.isEmpty()) {
+                waiting.put(verdict.verdictId(), new Waiting(verdict, row.stampMs()));
+            } else {
+                place(verdict.verdictId(), named.getFirst(), row);
+            }
+        }
+
+        /** More than one is a tie. */
+        private List<Click> namedBy(Verdict verdict, Row row) {
+            if (verdict.eventMs() == null) {
+                return inHorizon(row) && mayName(verdict, clicks.getLast()) ? List.of(clicks.getLast()) : List.of();
+            }
+            long eventMs = verdict.eventMs();
+            List<Click> exact = clicks.stream()
+                    .filter(click -> mayName(verdict, click) && click.eventMs() == eventMs)
+                    .toList();
+            if (!exact.isEmpty()) {
+                return exact;
+            }
+            List<Attempt> candidates = attempts.stream()
+                    .filter(attempt -> mayName(verdict, attempt.click()))
+                    .toList();
+            long nearestMs = candidates.stream()
+                    .mapToLong(attempt -> Math.abs(attempt.eventMs() - eventMs))
                     .reduce(HORIZON_MS, Math::min);
-            return Stream.of(verdict.eventMs() - nearestMs, verdict.eventMs() + nearestMs)
-                    .map(clicksByAttemptTime::get)
-                    .filter(Objects::nonNull)
+            return candidates.stream()
+                    .filter(attempt -> Math.abs(attempt.eventMs() - eventMs) == nearestMs)
+                    .map(Attempt::click)
                     .distinct()
                     .toList();
+        }
+
+        private static boolean mayName(Verdict verdict, Click click) {
+            return verdict.advertiser() == null || verdict.advertiser() == click.advertiser();
         }
 
         private boolean inHorizon(Row row) {

@@ -75,10 +75,10 @@ final class RawArchive implements AutoCloseable {
                         new Item.Click(
                                 row.getString(5), row.getLong(6), row.getLong(7), row.getLong(8), row.getLong(9))));
         rows.addAll(query(
-                "SELECT shard, position, stamp_ms, reason, click_id, verdict_id, action = 'retract', event_time_ms"
-                        + " FROM verdicts WHERE " + RECORDED,
+                "SELECT shard, position, stamp_ms, reason, click_id, verdict_id, action = 'retract', event_time_ms,"
+                        + " advertiser_id FROM verdicts WHERE " + RECORDED,
                 row -> row(row, new Item.Verdict(row.getString(5), row.getString(6), row.getBoolean(7), (Long)
-                        row.getObject(8)))));
+                        row.getObject(8), (Long) row.getObject(9)))));
         rows.sort(Comparator.comparingInt(Row::shard).thenComparingLong(Row::position));
         return rows;
     }

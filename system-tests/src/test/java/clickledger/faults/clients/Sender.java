@@ -71,6 +71,7 @@ final class Sender {
                 json.put("verdict_id", verdict.verdictId())
                         .put("action", verdict.retracts() ? "retract" : "void")
                         .put("event_time", verdict.eventMs())
+                        .put("advertiser_id", verdict.advertiser())
                         .put("reason", tag);
         };
     }

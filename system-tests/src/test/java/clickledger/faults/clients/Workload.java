@@ -23,9 +23,17 @@ final class Workload {
 
     private static final long MINUTE_MS = 60_000;
     private static final long HOUR_MS = 60 * MINUTE_MS;
+    private static final long HORIZON_MS = 24 * HOUR_MS + 5 * MINUTE_MS;
     private static final long[] LATENESS_MS = {10 * MINUTE_MS, 6 * HOUR_MS, 23 * HOUR_MS};
 
+    /** Mostly exact; then a second off, at the horizon's border, and just past it. */
+    private static final long[] VOID_TIME_ERRORS_MS = {0, 0, 0, 0, 1000, -1000, HORIZON_MS, HORIZON_MS + 1};
+
     private final Random random;
+
+    /** Varies the voids without shifting what {@code random} draws. */
+    private final Random variations;
+
     private final ClusterTime time;
     private final List<Click> clicks = new ArrayList<>();
     private final List<Verdict> verdicts = new ArrayList<>();
@@ -34,6 +42,7 @@ final class Workload {
 
     Workload(long seed, ClusterTime time) {
         this.random = new Random(seed);
+        this.variations = new Random(~seed);
         this.time = time;
     }
 
@@ -77,19 +86,43 @@ final class Workload {
         if (percent < 15) {
             return pick(verdicts);
         }
+        if (variations.nextInt(20) == 0 && !verdicts.isEmpty()) {
+            return changed(verdicts.getLast());
+        }
         Verdict verdict;
         if (percent < 40) {
             Verdict earlier = pick(verdicts);
-            verdict = new Verdict(earlier.clickId(), earlier.verdictId(), true, null);
+            verdict = new Verdict(earlier.clickId(), earlier.verdictId(), true, null, null);
         } else {
             Click click = percent < 50 ? fresh(0) : pick(clicks);
             if (percent < 50) {
                 voidedAhead.add(click);
             }
-            verdict = new Verdict(click.clickId(), "v" + ids++, false, random.nextBoolean() ? click.eventMs() : null);
+            Long eventMs = random.nextBoolean() ? roughly(click.eventMs()) : null;
+            verdict = new Verdict(click.clickId(), "v" + ids++, false, eventMs, advertiserOfVoid(click));
         }
         verdicts.add(verdict);
         return verdict;
+    }
+
+    /** A void with the key of an earlier verdict, which may still be in flight, and another time or advertiser. */
+    private Verdict changed(Verdict earlier) {
+        return variations.nextBoolean()
+                ? new Verdict(earlier.clickId(), earlier.verdictId(), false, time.earliestMs(), earlier.advertiser())
+                : new Verdict(earlier.clickId(), earlier.verdictId(), false, earlier.eventMs(), FIRST_ADVERTISER);
+    }
+
+    private long roughly(long eventMs) {
+        return eventMs - VOID_TIME_ERRORS_MS[variations.nextInt(VOID_TIME_ERRORS_MS.length)];
+    }
+
+    /** Mostly none or the click's, but sometimes another's. */
+    private Long advertiserOfVoid(Click click) {
+        int percent = variations.nextInt(100);
+        if (percent < 60) {
+            return null;
+        }
+        return percent < 90 ? click.advertiser() : click.advertiser() + 1;
     }
 
     private Click fresh(long ageMs) {

@@ -6,6 +6,6 @@ public sealed interface Item {
 
     record Click(String clickId, long advertiser, long ad, long eventMs, long costMicros) implements Item {}
 
-    /** A void or a retraction. {@code eventMs} is null if the verdict doesn't give its click's time. */
-    record Verdict(String clickId, String verdictId, boolean retracts, Long eventMs) implements Item {}
+    /** A void or a retraction. {@code eventMs} and {@code advertiser} are null if the verdict doesn't give them. */
+    record Verdict(String clickId, String verdictId, boolean retracts, Long eventMs, Long advertiser) implements Item {}
 }
