@@ -77,17 +77,11 @@ record EntriesNeverChange(Evidence evidence, Findings findings) {
                 Rule.ENTRIES_EQUAL_RECOUNT,
                 Evidence.sum(
                         evidence.finalEntries().stream(),
-                        entry -> new Bucket(
-                                entry.window(),
-                                entry.billingPeriod(),
-                                entry.reason()),
+                        entry -> new Bucket(entry.window(), entry.billingPeriod(), entry.reason()),
                         Entry::delta),
                 Evidence.sum(
                         evidence.changes(),
-                        change -> new Bucket(
-                                change.window(),
-                                change.billingPeriod(),
-                                change.reason()),
+                        change -> new Bucket(change.window(), change.billingPeriod(), change.reason()),
                         Change::delta));
     }
 }

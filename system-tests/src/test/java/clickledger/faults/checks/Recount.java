@@ -113,7 +113,8 @@ final class Recount {
                 Verdict verdict = one.verdict();
                 if (row.stampMs() - one.sinceMs() <= DAY_MS
                         && mayName(verdict, click)
-                        && (verdict.eventMs() == null || Math.abs(verdict.eventMs() - attempt.eventMs()) <= HORIZON_MS)) {
+                        && (verdict.eventMs() == null
+                                || Math.abs(verdict.eventMs() - attempt.eventMs()) <= HORIZON_MS)) {
                     waiting.remove(verdict.verdictId());
                     place(verdict.verdictId(), click, row);
                 }

@@ -77,8 +77,11 @@ final class RawArchive implements AutoCloseable {
         rows.addAll(query(
                 "SELECT shard, position, stamp_ms, reason, click_id, verdict_id, action = 'retract', event_time_ms,"
                         + " advertiser_id FROM verdicts WHERE " + RECORDED,
-                row -> row(row, new Item.Verdict(row.getString(5), row.getString(6), row.getBoolean(7), (Long)
-                        row.getObject(8), (Long) row.getObject(9)))));
+                row -> row(
+                        row,
+                        new Item.Verdict(
+                                row.getString(5), row.getString(6), row.getBoolean(7), (Long) row.getObject(8), (Long)
+                                        row.getObject(9)))));
         rows.sort(Comparator.comparingInt(Row::shard).thenComparingLong(Row::position));
         return rows;
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.ledger.CountReads.ReadCounts;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
@@ -26,18 +27,21 @@ final class PlantedBugs extends ForwardingReplica {
     }
 
     static Replica.Factory in(Replica.Factory sound) {
-        Replica.Factory factory = (context, checkpoint) -> new PlantedBugs(sound.open(context, checkpoint));
+        Replica.Factory factory = sound;
         for (PlantedBug bug : List.of(
                 PlantedBug.DELTAS_COUNT_TWICE, PlantedBug.ENTRIES_ARE_REDATED, PlantedBug.INVOICE_NUMBERS_SKIP)) {
             factory = bug.in(factory);
         }
-        return factory;
+        Replica.Factory inner = factory;
+        return (context, checkpoint) -> new PlantedBugs(inner.open(context, checkpoint));
     }
 
+    /** A user's read is unwrapped, so that the bugs below this one see its kind too. */
     @Override
     public CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
             case StoreAttempts store -> store(store);
+            case Query<?> query -> handle(query.request());
             case ReadCounts read ->
                 ++reads % 3 == 0 ? firstAnswers.computeIfAbsent(read, real::handle) : real.handle(read);
             default -> real.handle(request);
