@@ -62,7 +62,9 @@ final class DiskFaults {
     /** Whether every harm has been mended. */
     boolean isOver() {
         unsound.entrySet()
-                .removeIf(harmed -> harmed.getKey().ready() && harmed.getValue().getAsBoolean());
+                .removeIf(harmed -> harmed.getKey().ready()
+                        && world.groups().stream().allMatch(group -> group.countsOnlyOnPresent(harmed.getKey()))
+                        && harmed.getValue().getAsBoolean());
         return unsound.isEmpty();
     }
 
@@ -131,8 +133,11 @@ final class DiskFaults {
         }
     }
 
+    /** Those that come back last may find their empty disks swapped in, and so count as lost. */
     private void mountAllLate(Node any) {
-        if (isOver() && world.nodes().stream().allMatch(Node::ready)) {
+        if (maxUnsound == (world.nodes().size() - 1) / 2
+                && isOver()
+                && world.nodes().stream().allMatch(Node::ready)) {
             world.nodes().forEach(Node::crash);
             world.nodes().forEach(this::startWithoutVolume);
         }
@@ -165,7 +170,8 @@ final class DiskFaults {
         if (!paths.isEmpty() && mayHarm(node)) {
             String path = paths.get(scheduler.random().nextInt(paths.size()));
             node.trace("has " + path + " damaged");
-            node.expectDiskErrors();
+            node.expectDamage();
+            byte[] sound = node.dataDisk().peek(path);
             harm.accept(path);
             unsound.put(node, () -> false);
             // A start reads the logs through, and the scrubber the rest.
@@ -174,9 +180,10 @@ final class DiskFaults {
                 node.start();
                 unsound.put(
                         node,
-                        () -> world.groups().stream()
-                                .map(group -> group.on(node.id()).disk())
-                                .allMatch(disk -> disk.checkpoint() == null || disk.isWhole()));
+                        () -> (!path.endsWith(".parquet") || node.holdsOrLacks(path, sound))
+                                && world.groups().stream()
+                                        .map(group -> group.on(node.id()).disk())
+                                        .allMatch(disk -> disk.checkpoint() == null || disk.isWhole()));
             });
         }
     }

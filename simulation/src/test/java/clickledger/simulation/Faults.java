@@ -31,7 +31,7 @@ final class Faults {
             "Segment",
             "disk: sync",
             "disk: write",
-            "disk: did",
+            "is done",
             "marks");
 
     private final World world;
@@ -200,9 +200,9 @@ final class Faults {
         }
     }
 
-    /** The time server is wrong for a moment. */
+    /** The time server is wrong for a moment. Just after a skip, it would count as wrong for all the hours that were skipped. */
     private void leapAllClocks() {
-        if (!skewed && world.nodes().stream().allMatch(Node::ready)) {
+        if (!skewed && world.msSinceSkip() > 2000 && world.nodes().stream().allMatch(Node::ready)) {
             skewed = true;
             world.nodes().forEach(node -> node.skewClock(3 * DAY_MS));
             soon(() -> {

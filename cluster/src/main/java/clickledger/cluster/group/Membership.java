@@ -96,6 +96,9 @@ public final class Membership {
         Voters voters = member.log().voters();
         boolean settled = member.log().hasSettledVoters();
         if (voters.contains(applicant)) {
+            if (learners.remove(applicant.node()) != null) {
+                teach();
+            }
             return settled ? Standing.VOTER : Standing.PENDING;
         }
         int node = applicant.node();
@@ -103,8 +106,8 @@ public final class Membership {
         if (!isInvited && !RaftMember.nodesOf(voters).contains(node)) {
             return settled ? Standing.UNWANTED : Standing.PENDING;
         }
-        if (node == member.self().node()) {
-            // A late word from this node's earlier incarnation.
+        if (voters.all().stream().anyMatch(voter -> voter.node() == node && answers(voter))) {
+            // A node runs one incarnation at a time, so this may be a late word from one that has gone.
             return Standing.PENDING;
         }
         Learner before = learners.put(node, new Learner(applicant, member.log().commitIndex(), loop.elapsedMs()));

@@ -6,7 +6,6 @@ import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
-import clickledger.core.replica.Refusal;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -77,11 +76,7 @@ final class Scrubber {
             if (mended) {
                 LOG.warn("{}: its checkpoint was damaged on disk, and has been written again", run.shard);
             }
-            return run.member.disk().scrub(pacer.until(run.ending::isDone)).whenComplete((_, failure) -> {
-                if (failure != null && !run.ending.isDone()) {
-                    run.member.fail(Refusal.unwrap(failure));
-                }
-            });
+            return run.member.disk().scrub(pacer.until(run.ending::isDone));
         });
     }
 

@@ -49,7 +49,7 @@ public interface RaftLog {
     void trim(Base base);
 
     /**
-     * Reads the log through. It fails if the log is damaged.
+     * Reads the log through. If it is damaged, the log fails.
      *
      * @param pace is told the bytes of each piece, and says when to go on
      */

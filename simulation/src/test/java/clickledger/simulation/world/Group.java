@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** One shard, seen from above. It holds the replicas to what consensus promises. */
@@ -54,6 +55,15 @@ public final class Group {
     /** Asks whoever leads to pass the lead to the member. */
     public void passLeadTo(Member member) {
         member.raft().map(RaftMember::self).ifPresent(heir -> leaders().forEach(leader -> leader.passLeadTo(heir)));
+    }
+
+    /** Whether it has a leader, and no leader counts on an incarnation of that node but the one that it runs. */
+    public boolean countsOnlyOnPresent(Node node) {
+        Optional<MemberId> present = on(node.id()).raft().map(RaftMember::self);
+        return !leaders().isEmpty()
+                && leaders().stream()
+                        .flatMap(leader -> leader.raft().orElseThrow().status().voters().all().stream())
+                        .allMatch(voter -> voter.node() != node.id() || present.equals(Optional.of(voter)));
     }
 
     public boolean hasHadLeader() {

@@ -22,6 +22,8 @@ public enum Invariant {
 
     /** A term has one leader, and all replicas apply the same entries at the same indexes. */
     ONE_HISTORY,
+    /** No crash, power cut or full disk costs a replica its incarnation. */
+    INTACT_DISK_IS_BELIEVED,
     /** A read barrier passes only once the replica has all that any replica had applied before the read came. */
     READS_ARE_FRESH,
     /** The same entry gives the same result on every replica, and in the end they hold the same. */

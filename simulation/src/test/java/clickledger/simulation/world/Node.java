@@ -8,6 +8,7 @@ import clickledger.cluster.net.ReplicaReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,7 @@ public final class Node {
     private boolean miscounted;
     private boolean diskSlow;
     private boolean badDisk;
+    private boolean intact = true;
     private double faltering;
     private long skewMs;
 
@@ -151,6 +153,7 @@ public final class Node {
         crash();
         trace(newConfig.equals(config) ? "gets another data disk" : "gets other disks");
         setDiskFaltering(0);
+        intact = false;
         data = newData;
         config = newConfig;
     }
@@ -162,6 +165,7 @@ public final class Node {
         predecessor.config = config;
         predecessor.generation = generation++;
         predecessor.badDisk = badDisk;
+        predecessor.intact = intact;
         mount(newDisk(), newDisk());
         return predecessor;
     }
@@ -182,6 +186,24 @@ public final class Node {
     /** From now on, errors of the disk on this node are no bugs. */
     public void expectDiskErrors() {
         badDisk = true;
+    }
+
+    /** Likewise, and its logs may have to be set aside. */
+    public void expectDamage() {
+        badDisk = true;
+        intact = false;
+    }
+
+    /** Whether the data disk has exactly these bytes there, or no such file. */
+    public boolean holdsOrLacks(String path, byte[] bytes) {
+        try {
+            return steadyDataDisk()
+                    .read(path)
+                    .map(found -> Arrays.equals(found, bytes))
+                    .orElse(true);
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     public void skewClock(long byMs) {
@@ -231,6 +253,10 @@ public final class Node {
 
     boolean diskLow() {
         return diskLow;
+    }
+
+    boolean isIntact() {
+        return intact;
     }
 
     boolean hasHadBadDisk() {

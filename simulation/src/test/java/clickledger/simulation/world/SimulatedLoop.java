@@ -2,6 +2,7 @@ package clickledger.simulation.world;
 
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.ReplicaLoop;
+import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayDeque;
@@ -109,7 +110,10 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
                 T value = work.call();
                 schedule(scheduler.random().nextInt(returnMs), () -> result.complete(value));
             } catch (Exception e) {
-                program.expect(e);
+                // A read of a log may lose a race with the deletion of its replica.
+                if (!(e instanceof UnreadableException)) {
+                    program.expect(e);
+                }
                 if (Refusal.unwrap(e) instanceof DamagedFileException damage) {
                     onDamage.accept(damage);
                 }

@@ -33,6 +33,13 @@ final class SteppingDisk {
         if (method.equals("freeBytes")) {
             return program.node().diskLow() ? 0L : call.get();
         }
+        if (method.equals("rename") && ((String) arguments[1]).contains("log.retired")) {
+            program.scheduler()
+                    .check(
+                            !program.node().isIntact(),
+                            Invariant.INTACT_DISK_IS_BELIEVED,
+                            () -> "node " + program.node().id() + " sets aside " + arguments[0]);
+        }
         Object result = call.get();
         if (method.equals("replace") || method.equals("delete")) {
             changed(method, (String) arguments[0]);

@@ -33,6 +33,7 @@ public final class World {
     private ClusterDefinition definition;
     private NodeService service = (_, _) -> Caller.absent();
     private long skippedMs;
+    private long skippedAtMs;
 
     /** Up to four nodes keep three replicas, and more keep five. */
     public World(Scheduler scheduler, ClusterSpec spec, int nodeCount, Replica.Factory replicas) {
@@ -121,6 +122,7 @@ public final class World {
             nodes.forEach(node -> node.skewClock(0));
         }
         skippedMs += byMs;
+        skippedAtMs = scheduler.nowMs();
     }
 
     /** A machine that was replaced may have its successor's address. */
@@ -128,6 +130,10 @@ public final class World {
         return node(id).predecessor()
                 .filter(old -> old.running() && scheduler.chance(0.1))
                 .orElse(node(id));
+    }
+
+    public long msSinceSkip() {
+        return scheduler.nowMs() - skippedAtMs;
     }
 
     long elapsedMs() {

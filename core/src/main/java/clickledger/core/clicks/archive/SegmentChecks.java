@@ -60,7 +60,9 @@ record SegmentChecks(
         boolean justRestarted =
                 digests.doubts(segment.number()) && context.loop().elapsedMs() - openedMs < MIN_MS_BETWEEN_RESTARTS;
         if (copies.wroteItself(segment) && !justRestarted) {
-            context.loop().orStop(CompletableFuture.failedFuture(new IllegalStateException(problem)));
+            context.loop()
+                    .orStop(CompletableFuture.failedFuture(
+                            new DamagedFileException("segment " + segment.number(), problem)));
         }
         return new Refusal(Refusal.Code.INVALID, problem);
     }
