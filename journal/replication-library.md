@@ -1,6 +1,6 @@
 # The replication library
 
-The log, the commits and the election timer have since become ours: see [a log of our own](raft-log.md).
+Ratis served 0.1.0 and 0.2.0. First the [log](raft-log.md), the commits and the election timer became ours, and then [all of it](consensus.md).
 
 ## The problem
 

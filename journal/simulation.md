@@ -51,3 +51,21 @@ outcome "not stored" 60.
 We expected many more product bugs. The likely reason is that each part had been tested against the same model by itself
 before they met, and that every request was idempotent from the start. The simulation doesn't see Ratis, threads or DuckDB,
 so it says nothing about those.
+
+## Moving the cut below consensus
+
+2027-01-06. The table at the top chose wrongly: all the bugs that lost clicks were below the cut. With [a core that has no thread](consensus.md),
+the simulation now runs the shipping host, logs, marks, membership and cluster time, and the ideal log is deleted.
+
+| question | answer | why |
+|---|---|---|
+| How does it see inside? | A wrapper around each replica, and one around each disk | The product has no switch or hook for tests. The one concession is that a `Machine` says how large a log segment is |
+| How does it learn of a bug that the node survives? | It is the nodes' logger, and any logged exception that no injected fault explains ends the schedule | A keeper restarts a replica after any failure, which would otherwise hide it |
+| How do days pass? | Wall and monotonic clocks jump together, as in a suspend | Cluster time no longer follows the wall clock alone |
+| How many disks may it harm? | One at a time, or two of five, until the leader counts on no incarnation that is gone | More is past the promise, and would only show as a stall |
+
+A schedule of the whole system now costs about 0.3 s of CPU where it cost 0.1, and one of the consensus layer alone 0.2 s. I expected the
+latter to be ten times cheaper. Heartbeats, ticks and encoding are most of both.
+
+Most failures of the first long run were the simulation's own: it skipped hours while a clock was wrong, audited before the scrubber had
+come by, or took a second disk before the first was really replaced. [The rest](consensus.md#what-the-first-runs-found) were not.

@@ -1,0 +1,83 @@
+# A Raft core of our own
+
+2027-01-06. It replaces [Ratis](replication-library.md). [Its checks](consensus-checks.md), [the log](raft-log.md) and
+[disk identity](disk-identity.md) have pages of their own.
+
+## The problem
+
+Six ways to lose confirmed clicks were found in the replication layer of two releases. Two of them were still in 0.2.0: in `zombie` and
+`usurp`, two leaders commit different entries at one index. In a third case a sound majority elected nobody. All had one cause. Ratis ran
+elections and changes of voters, while we had replaced its log, appends, commits and reads, through 10 private methods and 4 private
+fields. Neither half could keep the other's invariants. Of the 3,539 lines that did this, 808 adapted Ratis, 1,117 replaced or corrected
+its protocol, and 998 replaced its log. The simulation ran none of it, so each bug was found by luck in a real process, or by reading.
+
+## Options
+
+We need a core that one seeded thread can drive, that pipelines entries, and that leaves the disk to us through its public API.
+
+| option | verdict |
+|---|---|
+| Keep Ratis, and mend the three cases | Its threads, timers and files keep it out of the simulation, so the next bug would again be found late |
+| MicroRaft 0.9 | Ran under a seeded scheduler: 16 safety violations and 4 stalls in 3,000 seeds. It commits on 2 of 4 voters, which diverges while voters change; with that line patched all 3,000 passed. Its flush blocks, it has one append in flight, and its log is a ring in memory. 1.6 to 2.5 µs and 8.2 messages an entry |
+| SOFAJRaft | From its source: its own threads, and a static clock |
+| Aeron Cluster | From its source: no changes of members |
+| Kafka's KRaft | From its source: the seedable constructor is package-private, flushes block, and it can't hand the lead to a chosen member |
+| **A core of our own, in the manner of etcd/raft** | A trial of 292 lines was clean in 30,000 seeds, at 0.6 to 0.7 µs and 4.4 messages an entry |
+
+Those 30,000 clean seeds missed a real bug in the trial, in which a candidate asked for votes before its log was synced. So seeds alone are
+not the evidence for the core that ships: it also has scripted counter-examples, planted bugs and an exhaustive search.
+
+## Choices in the core
+
+| choice | instead of | why |
+|---|---|---|
+| An entry holds a `Payload` that the core never opens | The core reading the log | The host can drop bytes from memory and read them back off the loop, and the core has no I/O even in its interface |
+| Each slot carries the voters in force | A stack of changes | Two of the old bugs were voters that outlived a truncation. Now there is nothing to keep in step |
+| Two states for a follower: probing and streaming | etcd's third, for a snapshot | A follower fetches a checkpoint from any replica by itself, so the leader only says `Trimmed` and goes on asking |
+| A lost append is found by an empty one | Sending again on a timeout | A slow disk or a follower that holds appends back gets no second copy of 32 MiB |
+| An acknowledgement names the entry's term | The index alone | A follower may have taken a checkpoint that a later term committed, and a deposed leader must not count that as its own entry |
+| Followers stand in turn, and at random only after a failed election | Always at random | It is what made 0.2.0's failover 0.4 s rather than 0.7 |
+
+## Choices in the host
+
+**Where the members run.** The aim is one loop that owns sockets, members and replicas. But today's replicas block their loops: a start
+loads the id table for seconds, and lookups read files. On such a loop a member would miss heartbeats and delay acknowledgements. So all of a node's
+members share one thread that never waits, which is also a thread of the peer sockets, and each replica keeps its own. That costs a hand-off at each
+end of an entry. Moving a replica onto the node's loop later changes nothing in the core.
+
+**The member outlives the replica.** In 0.2.0 any trouble stopped both, so a replica that copied a checkpoint for a minute didn't vote for a
+minute. Now only trouble with the log stops the member. A replica that restarts gives up the lead, so that it never meets its own
+undecided proposals.
+
+**Any believed log may apply to vote.** 0.2.0 needed a replaced incarnation never to vote again, because it swapped voters in one step.
+With joint consensus that rule, its flag and its ruling are gone. A disk that was swapped out while it was unmounted just catches up and is swapped in.
+
+**Copies are futures, not threads.** Catch-up, repair and scrubbing blocked a thread each, which no simulation can run. They are now chains
+of short blocking steps. That is harder to read than the loops that it replaced, and it is the price of simulating them.
+
+**One log for each replica, still.** The core reports writes by count, so one sync can serve many groups. Whether to share a file is a
+question of speed, and is left to that work.
+
+## What the first runs found
+
+| finding | how | fault |
+|---|---|---|
+| A machine that was rolled back with its marks, by less than a second, passed as sound | An existing fault test. Ratis's leader had noticed by chance | Product. Peers heard marks once a second; now each Raft message carries one |
+| A late application from an incarnation that had gone was swapped in for the live one. The group was a voter short for some seconds | About 30 of 84,000 schedules never recovered, once a second disk was lost in those seconds | Product. No voter that answers is swapped out now |
+| A node that heard nobody slewed the cluster time toward its own wrong wall clock, and the others followed it later | 1 of 200 restores | Product |
+| A committed entry was lost: two nodes lost power, and one came back on a copy of its disk from half a second before | 1 of 2,000 | Neither. The power cut took both copies of the mark back, which is the case that [no scheme helps](../docs/internals/disks.md). The simulation now keeps a mark when it puts an old disk back |
+| A machine replaced before the founding had ended kept the cluster from ever being founded | 2 of 1,000 | Neither. It had never served, and the log says to create it anew |
+
+I expected the first runs against real sockets to fail widely. 68 of the module's 70 tests passed at once, and so did the fault tests on real
+processes. I had also guessed that leaving Ratis would save CPU by itself. It saves none that shows: the entries are few and large, as before.
+
+## Speed and failover
+
+Three nodes on 10 cores, alternating with 0.2.0 on an otherwise idle machine. The candidate also had the archive's new checks. Every run was exact.
+
+| | 0.2.0 (c03bed4) | the new core (acc3e65) |
+|---|---|---|
+| Offered 3 million/s: confirmed, million/s | 2.27, 2.79, 2.36 | 2.41, 1.89, 2.39 |
+| CPU an attempt, µs | 4.25, 3.44, 4.01 | 4.01, 5.14, 4.05 |
+| A kill at 250,000/s: longest gap, ms | 497, 462, 461 | 416, 477, 404 |
+| p99 of those 12 s, ms | 406, 374, 365 | 316, 383, 304 |
