@@ -3,6 +3,7 @@ package clickledger.simulation;
 import clickledger.cluster.host.NumberList;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Member;
@@ -46,7 +47,9 @@ final class ConsensusSchedule {
         scheduler = new Scheduler(seed);
         int nodes = List.of(3, 3, 4, 4, 5).get(scheduler.random().nextInt(5));
         ClusterSpec spec = Setup.oneShardOfEachKind();
-        world = new World(scheduler, spec, nodes, Product.withRoster(NumberList::new, World.founding(spec, nodes)));
+        Replica.Factory replicas = Product.withRoster(NumberList::new, World.founding(spec, nodes));
+        // Only opening is passed on, since a list has no file that could be rebuilt.
+        world = new World(scheduler, spec, nodes, (context, checkpoint) -> replicas.open(context, checkpoint));
         faults = new Faults(world);
         inspector = new Inspector(world);
         LISTS.forEach(shard -> histories.put(shard, new History()));

@@ -24,6 +24,7 @@ final class DiskFaults {
 
     private final World world;
     private final Scheduler scheduler;
+    private final boolean moving;
     private final int maxUnsound;
     private final Consumer<Runnable> soon;
     private final Map<Node, BooleanSupplier> unsound = new LinkedHashMap<>();
@@ -33,9 +34,11 @@ final class DiskFaults {
 
     private boolean healed;
 
-    DiskFaults(World world, int maxUnsound, Consumer<Runnable> soon) {
+    /** If replicas move too, there is less room for lost disks. */
+    DiskFaults(World world, boolean moving, Consumer<Runnable> soon) {
         this.world = world;
-        this.maxUnsound = maxUnsound;
+        this.moving = moving;
+        maxUnsound = moving ? 1 : (world.nodes().size() - 1) / 2;
         this.soon = soon;
         scheduler = world.scheduler();
     }
@@ -135,9 +138,7 @@ final class DiskFaults {
 
     /** Those that come back last may find their empty disks swapped in, and so count as lost. */
     private void mountAllLate(Node any) {
-        if (maxUnsound == (world.nodes().size() - 1) / 2
-                && isOver()
-                && world.nodes().stream().allMatch(Node::ready)) {
+        if (!moving && isOver() && world.nodes().stream().allMatch(Node::ready)) {
             world.nodes().forEach(Node::crash);
             world.nodes().forEach(this::startWithoutVolume);
         }

@@ -46,7 +46,7 @@ final class Faults {
         this.world = world;
         scheduler = world.scheduler();
         random = scheduler.random();
-        disks = new DiskFaults(world, 0, this::soon);
+        disks = new DiskFaults(world, false, this::soon);
     }
 
     void start() {
@@ -69,7 +69,7 @@ final class Faults {
         if (moving) {
             mix.add(this::moveReplicas);
         }
-        disks = new DiskFaults(world, world.nodes().size() == 5 && !moving ? 2 : 1, this::soon);
+        disks = new DiskFaults(world, moving, this::soon);
         disks.all().stream()
                 .filter(_ -> scheduler.chance(0.25))
                 .forEach(fault -> mix.add(() -> fault.accept(anyNode())));

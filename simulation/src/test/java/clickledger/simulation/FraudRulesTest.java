@@ -79,11 +79,12 @@ class FraudRulesTest {
             Setup setup = Setup.draw(seed);
             scheduler = new Scheduler(seed);
             random = scheduler.random();
+            Replica.Factory real = setup.soundReplicas();
             world = new World(
                     scheduler,
                     setup.spec(),
                     setup.nodes(),
-                    (context, saved) -> refusable(context, Product.replicas().open(context, saved)));
+                    (context, saved) -> refusable(context, real.open(context, saved)));
             world.serveNodeRequests(new ModelRecount(world, archive));
             time = new Timekeeper(world);
             inspector = new Inspector(world);

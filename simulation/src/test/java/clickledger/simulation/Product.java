@@ -5,8 +5,11 @@ import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.control.ControlReplica;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -15,6 +18,7 @@ import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.runs.PackedRunStore;
 import clickledger.storage.verdicts.RunVerdictStore;
+import java.util.List;
 import java.util.Map;
 
 /** The real replicas on the real storage code, with limits so small that a few clicks reach every one of them. */
@@ -42,7 +46,7 @@ final class Product {
         };
     }
 
-    /** Gives the control shard the roster too, so that it moves replicas. */
+    /** Gives the control shard the roster too, so that it moves replicas, and lets click shards rebuild lost files. */
     static Replica.Factory withRoster(Replica.Factory others, Roster founding) {
         return new Replica.Factory() {
             @Override
@@ -51,8 +55,15 @@ final class Product {
                         ? new ControlReplica(
                                 context,
                                 checkpoint,
-                                Map.of("roster", (control, saved) -> new RosterKeeper(control, saved, founding)))
+                                Map.of(
+                                        RosterKeeper.NAME,
+                                        (control, saved) -> new RosterKeeper(control, saved, founding)))
                         : others.open(context, checkpoint);
+            }
+
+            @Override
+            public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
+                return clicks(0, new ParquetArchive()).restore(spec, files, checkpoint, lost);
             }
         };
     }

@@ -2,8 +2,10 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.clicks.outbox.HoldBatches;
+import clickledger.core.control.ControlReplica;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Disk;
@@ -66,8 +68,11 @@ class RestoreTest {
         }
         Schedule restored = new Schedule(seed);
         for (ShardId shard : world.spec().allShards()) {
-            restored.world()
-                    .restore(shard, backups.get(shard), snapshot.of(shard).state());
+            // As in a real restore, the old cluster's nodes don't carry over.
+            byte[] state = shard.equals(ShardId.CONTROL)
+                    ? ControlReplica.edit(snapshot.of(shard), concerns -> concerns.remove(RosterKeeper.NAME))
+                    : snapshot.of(shard).state();
+            restored.world().restore(shard, backups.get(shard), state);
         }
         restored.continueFrom(old, snapshot.completeThroughMs());
         restored.run();

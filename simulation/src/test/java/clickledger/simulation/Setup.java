@@ -65,8 +65,11 @@ record Setup(ClusterSpec spec, int nodes, boolean miscounting, int clickIds) {
     }
 
     Replica.Factory replicas() {
-        Replica.Factory real = Product.withRoster(Product.replicas(), World.founding(spec, nodes));
-        return miscounting ? PlantedBug.DELTAS_COUNT_TWICE.in(real) : real;
+        return miscounting ? PlantedBug.DELTAS_COUNT_TWICE.in(soundReplicas()) : soundReplicas();
+    }
+
+    Replica.Factory soundReplicas() {
+        return Product.withRoster(Product.replicas(), World.founding(spec, nodes));
     }
 
     private static <T> T pick(SplittableRandom random, List<T> from) {

@@ -49,7 +49,7 @@ class TokensTest {
             Setup setup = Setup.draw(seed);
             scheduler = new Scheduler(seed);
             random = scheduler.random();
-            world = new World(scheduler, setup.spec(), setup.nodes(), Product.replicas());
+            world = new World(scheduler, setup.spec(), setup.nodes(), setup.soundReplicas());
             world.serveNodeRequests(new ModelRecount(world, new ArchiveRows()));
         }
 

@@ -65,16 +65,31 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
 
     /** Whether copying a checkpoint would make these files needless. */
     CompletableFuture<Boolean> hasCheckpointWithout(List<FileRef> lost, long minIndex) {
-        return newestCheckpoint(minIndex)
-                .thenCompose(newest -> services.loop()
-                        .blocking(() -> newest.map(offer -> offer.checkpoint().files())
-                                .filter(files -> Collections.disjoint(files, lost))
-                                // A part that this replica can't read may name any of them.
-                                .filter(files -> files.stream()
-                                        .allMatch(file -> CheckpointPart.namedByIfSound(store, file)
-                                                .filter(named -> Collections.disjoint(named, lost))
-                                                .isPresent()))
-                                .isPresent()));
+        return newestCheckpoint(minIndex).thenCompose(newest -> {
+            if (newest.isEmpty()
+                    || !Collections.disjoint(newest.get().checkpoint().files(), lost)) {
+                return CompletableFuture.completedFuture(false);
+            }
+            Offer offer = newest.get();
+            return Steps.drain(new ArrayDeque<>(offer.checkpoint().files()), file -> fetchIfNewPart(file, offer.node()))
+                    .thenCompose(_ -> services.loop()
+                            .blocking(() -> offer.checkpoint().files().stream()
+                                    // A part that this replica can't read may name any of them.
+                                    .allMatch(file -> CheckpointPart.namedByIfSound(store, file)
+                                            .filter(named -> Collections.disjoint(named, lost))
+                                            .isPresent())));
+        });
+    }
+
+    /** It replaces no file, so the replica's own checkpoint stays whole. */
+    private CompletableFuture<Boolean> fetchIfNewPart(FileRef file, int node) {
+        if (!CheckpointPart.isPart(file)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        String path = ShardFolder.filesOf(shard) + "/" + file.name();
+        return services.loop()
+                .blocking(() -> services.machine().data().exists(path))
+                .thenCompose(present -> present ? CompletableFuture.completedFuture(false) : copyFromAny(file, node));
     }
 
     private CompletableFuture<Optional<Offer>> offerOf(int node) {

@@ -142,7 +142,7 @@ final class Recovery {
             boolean readAll = !doubted.isEmpty() && loop.elapsedMs() < distrustedUntilMs;
             Predicate<FileRef> trusted = file -> !doubted.remove(file.name())
                     && !readAll
-                    && !isPart(file)
+                    && !CheckpointPart.isPart(file)
                     && !folder.disk().isUnvouched(folder.pathOf(file.name()));
             Function<FileRef, CompletableFuture<Boolean>> fetch = file -> {
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());
@@ -253,7 +253,7 @@ final class Recovery {
             Deque<Callable<List<FileRef>>> lists = new ArrayDeque<>(List.of(() -> files));
             Consumer<FileRef> found = file -> {
                 present.put(file.name(), file);
-                if (isPart(file)) {
+                if (CheckpointPart.isPart(file)) {
                     lists.add(() -> CheckpointPart.namedBy(store, file));
                 }
             };
@@ -279,13 +279,9 @@ final class Recovery {
 
         private static Set<FileRef> oldParts(StoredCheckpoint own) {
             return own.files().reversed().stream()
-                    .filter(Attempt::isPart)
+                    .filter(CheckpointPart::isPart)
                     .skip(RECENT_PARTS)
                     .collect(Collectors.toSet());
-        }
-
-        private static boolean isPart(FileRef file) {
-            return file.name().endsWith(CheckpointPart.SUFFIX);
         }
     }
 }

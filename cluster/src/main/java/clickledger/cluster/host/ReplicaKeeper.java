@@ -282,11 +282,14 @@ final class ReplicaKeeper {
     private CompletableFuture<Done> delete() {
         LOG.info("{} has no replica on this node any more, so its folder is deleted", shard);
         inTransit = true;
-        return services.identity()
-                .deleteLog(shard)
-                .thenCompose(_ -> loop.blocking(() -> {
-                    folder.delete();
-                    return Done.DONE;
-                }));
+        Supplier<CompletableFuture<Done>> deleteFiles = () -> loop.blocking(() -> {
+            folder.delete();
+            return Done.DONE;
+        });
+        // The log goes after the files, because it is what makes a start come back to finish this.
+        return deleteFiles
+                .get()
+                .thenCompose(_ -> services.identity().deleteLog(shard))
+                .thenCompose(_ -> deleteFiles.get());
     }
 }

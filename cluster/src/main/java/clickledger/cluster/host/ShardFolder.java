@@ -108,7 +108,7 @@ final class ShardFolder {
         return disk.sizeBytes(pathOf(file.name())) == file.sizeBytes();
     }
 
-    /** The log must be gone already. What a replica never writes stays. */
+    /** The folder itself goes once the log has. What a replica never writes stays. */
     synchronized void delete() throws IOException {
         deleteCheckpoint();
         disk.delete(shard + "/copying");

@@ -31,9 +31,13 @@ public record CheckpointPart(int version, byte[] state, List<FileRef> files) {
         return part;
     }
 
+    public static boolean isPart(FileRef file) {
+        return file.name().endsWith(SUFFIX);
+    }
+
     /** The files that a part names, and none for any other file. */
     public static List<FileRef> namedBy(FileStore store, FileRef file) {
-        return file.name().endsWith(SUFFIX) ? read(store, file).files() : List.of();
+        return isPart(file) ? read(store, file).files() : List.of();
     }
 
     /** As {@link #namedBy}, but empty if the part is missing or damaged: for those who repair it. */

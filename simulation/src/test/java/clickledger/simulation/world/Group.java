@@ -87,8 +87,10 @@ public final class Group {
                         .map(node -> node.id() + ": "
                                 + on(node.id())
                                         .raft()
-                                        .map(raft -> raft.self() + " " + raft.status() + " "
-                                                + on(node.id()).report())
+                                        .map(raft -> raft.self()
+                                                + (on(node.id()).serving() ? "" : " not serving") + " in term "
+                                                + raft.status().term() + " of "
+                                                + raft.status().voters().all())
                                         .orElse("none"))
                         .toList();
     }

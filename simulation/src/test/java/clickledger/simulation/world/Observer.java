@@ -8,6 +8,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,9 @@ final class Observer implements Replica {
 
             @Override
             public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
-                return real.restore(spec, files, checkpoint, lost);
+                return group.shard().kind() == ShardId.Kind.CLICK
+                        ? real.restore(spec, files, checkpoint, lost)
+                        : checkpoint;
             }
         };
     }

@@ -33,6 +33,10 @@ final class SteppingDisk {
         if (method.equals("freeBytes")) {
             return program.node().diskLow() ? 0L : call.get();
         }
+        if (method.equals("delete") && ((String) arguments[0]).endsWith("/log") && disk.exists((String) arguments[0])) {
+            // A crash may leave half of a removed replica's log.
+            program.node().expectDamage();
+        }
         if (method.equals("rename") && ((String) arguments[1]).contains("log.retired")) {
             program.scheduler()
                     .check(
