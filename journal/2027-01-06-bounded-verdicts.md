@@ -47,6 +47,14 @@ places. Once the log's later entries showed those places, a reader was enough, a
 Thinning is wrong if the first repeat is rejected and a later one is not: another void's key expires that day, or a new attempt breaks a tie.
 Ids where either is possible are loaded again in full. Millions of repeats on such an id still need the sort.
 
+On three nodes with heaps of 1 GB, on a busy machine:
+
+| steps | now |
+|---|---|
+| 10,000 voids with 1,024 random characters each, 100 times: 1,076 MiB sent | No node ended. 50 MiB of histories and 1,431 MiB of archive over three replicas; sealed exactly in 6 s |
+| One void 12 million times | Sealed exactly in 9 s |
+| A rule with a reason of 121 characters voids 7 million clicks and is retracted | 5.2 GiB over three replicas, of which 3.4 are histories; runs that have not merged yet hold each twice |
+
 ## A lost run
 
 | option | trouble | built |

@@ -61,6 +61,17 @@ such duplicate would need reads on the leader's loop. Instead the void remembers
 A rejected void holds no key, so whether a row is rejected depends on whether earlier ones were, and no window function gives that. A
 recursive query follows each key, and jumps to the last duplicate that extends it, so it takes a step for every month or two.
 
+## What it costs
+
+One node, a million clicks, then a void with the exact time for each. The figures are seconds of the node's CPU, from single runs on a busy machine.
+
+| | 0.2.0 | now |
+|---|---|---|
+| The second 500,000 voids | 7.7 and 8.4 | 9.0; it was 10.9 while three small loops were streams |
+| The seal | 19 and 20 | 32, which includes the new checks of the archive's digests |
+
+Judging a million voids that are all inexact took the SQL about 10 s on two threads.
+
 ## A file's ids
 
 | stem | flaw |

@@ -55,7 +55,7 @@ record Writes(
         }
 
         static List<List<Candidate>> byIndex(List<Found> all, int verdicts) {
-            List<List<Candidate>> byIndex = Stream.<List<Candidate>>generate(ArrayList::new)
+            List<List<Candidate>> byIndex = Stream.<List<Candidate>>generate(() -> new ArrayList<>(1))
                     .limit(verdicts)
                     .toList();
             all.forEach(found -> byIndex.get(found.index).add(new Candidate(found.click, found.distanceMs)));

@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * shards' logs alone, so a new leader builds another from the logged pass and finds the very rest.
  */
 final class Sweep {
+    private static final int CLICKS_A_STEP = 10_000;
+
     /** With the longest ids and reasons, their voids still fit one request. */
-    private static final int CLICKS_A_STEP = 5000;
+    private static final int MAX_CLICKS_A_SHARD = 5000;
 
     /** A void reaches 60 days back, and is sent within the hour. */
     private static final long VOID_REACH_MS = 60 * ClickRules.MAX_AGE_MS - 3_600_000;
@@ -109,7 +111,8 @@ final class Sweep {
         if (at == end || (buckets != null && buckets.length == 0)) {
             return completedFuture(new Search.Attempts(List.of(), end));
         }
-        int limit = Math.ceilDiv(CLICKS_A_STEP, pass.at().size());
+        int limit = Math.min(
+                MAX_CLICKS_A_SHARD, Math.ceilDiv(CLICKS_A_STEP, pass.at().size()));
         return logs.ask(shard, new Search.SelectClicks(filter, buckets, at, end, limit));
     }
 

@@ -1,6 +1,5 @@
 package clickledger.core.model;
 
-import clickledger.core.io.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +19,9 @@ public record Verdict(
         @Nullable String reason,
         @Nullable Long eventTimeMs,
         String author,
-        @Since(1) @Nullable Long advertiserId,
-        @Since(1) @Nullable String publicReason,
-        @Since(1) int rulesVersion) {
-
-    /** What 0.2.0 stored has no version. */
-    public Verdict {
-        rulesVersion = Math.max(1, rulesVersion);
-    }
+        @Nullable Long advertiserId,
+        @Nullable String publicReason,
+        int rulesVersion) {
 
     /** One under the present rules, for any advertiser's click and with no public reason. */
     public Verdict(

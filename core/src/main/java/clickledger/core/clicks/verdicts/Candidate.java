@@ -4,6 +4,7 @@ import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,18 +22,25 @@ public record Candidate(Charge click, long distanceMs) {
 
     /** Those at the least distance, if that is within the horizon. */
     public static List<Charge> nearest(List<Candidate> candidates) {
-        long nearestMs = candidates.stream().mapToLong(Candidate::distanceMs).reduce(HORIZON_MS, Math::min);
-        return candidates.stream()
-                .filter(candidate -> candidate.distanceMs == nearestMs)
-                .map(Candidate::click)
-                .toList();
+        List<Charge> nearest = new ArrayList<>(1);
+        long nearestMs = HORIZON_MS;
+        for (Candidate candidate : candidates) {
+            if (candidate.distanceMs < nearestMs) {
+                nearestMs = candidate.distanceMs;
+                nearest.clear();
+            }
+            if (candidate.distanceMs == nearestMs) {
+                nearest.add(candidate.click);
+            }
+        }
+        return nearest;
     }
 
     /** Those that are young enough, and of the void's advertiser if it gives one. */
     public static List<Candidate> allowed(Verdict verdict, long stampMs, List<Candidate> candidates) {
-        return candidates.stream()
-                .filter(candidate -> mayName(stampMs, verdict.advertiserId(), candidate.click))
-                .toList();
+        List<Candidate> allowed = new ArrayList<>(candidates);
+        allowed.removeIf(candidate -> !mayName(stampMs, verdict.advertiserId(), candidate.click));
+        return allowed;
     }
 
     public static boolean mayName(long voidMs, @Nullable Long advertiserId, Charge click) {

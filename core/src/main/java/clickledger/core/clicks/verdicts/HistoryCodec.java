@@ -6,10 +6,8 @@ import clickledger.core.io.ByteWriter;
 import clickledger.core.model.ItemStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -67,16 +65,15 @@ final class HistoryCodec {
         Writer(VerdictHistory history, long stampMs) {
             this.history = history;
             this.stampMs = stampMs;
-            Set<Charge> named = new LinkedHashSet<>(history.standing.keySet());
-            history.keys.values().stream()
-                    .map(key -> key.click)
-                    .filter(Objects::nonNull)
-                    .forEach(named::add);
-            history.told.stream()
-                    .map(ToldVerdict::click)
-                    .filter(Objects::nonNull)
-                    .forEach(named::add);
-            clicks = List.copyOf(named);
+            clicks = new ArrayList<>(history.standing.keySet());
+            history.keys.values().forEach(key -> list(key.click));
+            history.told.forEach(told -> list(told.click()));
+        }
+
+        private void list(@Nullable Charge click) {
+            if (click != null && !clicks.contains(click)) {
+                clicks.add(click);
+            }
         }
 
         byte[] write() {

@@ -135,10 +135,13 @@ final class VerdictHistory {
 
     /** The stamp of the latest void that has found no click, or {@link VerdictStore#NOT_WAITING}. */
     long waitingSinceMs() {
-        return keys.values().stream()
-                .filter(key -> key.state == State.WAITING)
-                .mapToLong(key -> key.voidMs)
-                .reduce(VerdictStore.NOT_WAITING, Math::max);
+        long sinceMs = VerdictStore.NOT_WAITING;
+        for (VerdictKey key : keys.values()) {
+            if (key.state == State.WAITING) {
+                sinceMs = Math.max(sinceMs, key.voidMs);
+            }
+        }
+        return sinceMs;
     }
 
     /** Forgets what no rule or reader can ask for any more, and gives up the keys that are to be stored apart. */
