@@ -22,6 +22,9 @@ import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.TimeRange;
+import clickledger.core.ledger.publish.Draft;
+import clickledger.core.ledger.publish.PendingSums;
+import clickledger.core.ledger.publish.Publisher;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Query;
@@ -31,6 +34,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -124,6 +128,18 @@ class LedgerReplicaTest {
                         tuple(Reason.FRAUD, 1L),
                         tuple(Reason.FRAUD, 0L),
                         tuple(Reason.REINSTATED, 1L));
+    }
+
+    @Test
+    void aPublishThatTheLastReleaseLoggedStillNetsThem() {
+        byte[] deltas = Delta.pack(List.of(CLICK, CLICK.as(DeltaRows.VOID, DAY), CLICK.as(DeltaRows.REINSTATE, DAY)));
+        Draft netting = new Draft(1, NOON_MS, NOON_MS, List.of(), DAY, List.of(deltas), true, 0, List.of());
+
+        assertThat(Publisher.publish(netting, new PendingSums(), Map.of(), List.of(), new PackedRunStore(shard.files()))
+                        .run()
+                        .summary()
+                        .entries())
+                .isOne();
     }
 
     @Test
