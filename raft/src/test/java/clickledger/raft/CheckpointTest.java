@@ -12,21 +12,10 @@ import clickledger.raft.rig.Letter;
 import clickledger.raft.rig.Machine;
 import clickledger.raft.rig.Story;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Trimmed logs, and checkpoints that are copied from other members. */
-class CheckpointTest {
-    private final Story story = new Story(3);
-    private final Machine a = story.founder(1);
-    private final Machine b = story.founder(2);
-    private final Machine c = story.founder(3);
-
-    @BeforeEach
-    void aLeads() {
-        story.elect(a, b, c);
-    }
-
+class CheckpointTest extends LedByA {
     @Test
     void aFollowerBehindTheTrimmedLogCopiesACheckpointAndGoesOnWithNoFurtherProposal() {
         commitWithoutC("x", "y");

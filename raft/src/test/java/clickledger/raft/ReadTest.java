@@ -5,25 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.raft.rig.Letter;
 import clickledger.raft.rig.Machine;
-import clickledger.raft.rig.Story;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A read sees all that was committed before it began, with no lease. */
-class ReadTest {
-    private final Story story = new Story(3);
-    private final Machine a = story.founder(1);
-    private final Machine b = story.founder(2);
-    private final Machine c = story.founder(3);
-
-    @BeforeEach
-    void aLeads() {
-        story.elect(a, b, c);
-    }
-
+class ReadTest extends LedByA {
     @Test
     void aReadWaitsForAMajorityAndWritesNothing() {
         story.propose(a, "x");

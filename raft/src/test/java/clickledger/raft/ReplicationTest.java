@@ -14,21 +14,10 @@ import clickledger.raft.rig.Story;
 import clickledger.raft.rig.Text;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** How entries reach followers, and when they are committed. */
-class ReplicationTest {
-    private final Story story = new Story(3);
-    private final Machine a = story.founder(1);
-    private final Machine b = story.founder(2);
-    private final Machine c = story.founder(3);
-
-    @BeforeEach
-    void aLeads() {
-        story.elect(a, b, c);
-    }
-
+class ReplicationTest extends LedByA {
     @Test
     void entriesGoOutWithoutWaitingForAnswersUntilTheWindowIsFull() {
         story.propose(a, "1", "2", "3", "4", "5", "6");

@@ -8,23 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.raft.rig.Letter;
 import clickledger.raft.rig.Machine;
-import clickledger.raft.rig.Story;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Handing the lead to a chosen voter. */
-class TransferTest {
-    private final Story story = new Story(3);
-    private final Machine a = story.founder(1);
-    private final Machine b = story.founder(2);
-    private final Machine c = story.founder(3);
-
-    @BeforeEach
-    void aLeads() {
-        story.elect(a, b, c);
-    }
-
+class TransferTest extends LedByA {
     @Test
     void theHeirLeadsAtOnceThoughAllHaveJustHeardTheOldLeader() {
         assertThat(story.transfer(a, c)).isTrue();

@@ -13,21 +13,10 @@ import clickledger.raft.rig.Letter;
 import clickledger.raft.rig.Machine;
 import clickledger.raft.rig.Story;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Learners, and changes of voters by joint consensus. */
-class VotersTest {
-    private final Story story = new Story(3);
-    private final Machine a = story.founder(1);
-    private final Machine b = story.founder(2);
-    private final Machine c = story.founder(3);
-
-    @BeforeEach
-    void aLeads() {
-        story.elect(a, b, c);
-    }
-
+class VotersTest extends LedByA {
     @Test
     void aLearnerGetsTheLogButItsCopiesCountForNothing() {
         Machine learner = story.newcomer(4);
