@@ -65,6 +65,19 @@ class FixtureTest {
         }
     }
 
+    /** A cursor of the feed is good for ever, so the encoding of cursors is a stored format. */
+    @Test
+    void theFeedGoesOnFromACursorThat020Gave() throws IOException {
+        String afterThree =
+                "-a1xE79pY2x1c3RlcklkeCQwM2IzOTZiNS1lY2Q2LTQ3YmQtODUwZi1kNmMxMjczYjRkNWZpbmV4dFNoYXJkAGZwbGFjZXOB"
+                        + "djAuMi4xLjMuaHVwODAuMS5qMjBiMjL_";
+        try (ManualCluster cluster = new ManualCluster(unpack("0.2.0"), NOW)) {
+            JsonNode page =
+                    cluster.node(1).get("/v1/feed?limit=1&cursor=" + afterThree).json();
+            assertThat(page.at("/entries/0/entry_id").stringValue()).isEqualTo("1-4-29985840-1");
+        }
+    }
+
     @Test
     void whatOnly010HasWrittenIsRefusedAndLeftAsItIs() throws IOException {
         LocalNode node = unpack("0.1.0").node(1);

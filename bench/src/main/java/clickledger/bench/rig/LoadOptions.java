@@ -5,12 +5,12 @@ import clickledger.bench.run.LoadReport;
 import clickledger.bench.run.LoadRun;
 import clickledger.bench.run.Progress;
 import clickledger.bench.run.Target;
-import clickledger.bench.traffic.Format;
 import clickledger.bench.traffic.Mix;
 import clickledger.bench.traffic.Population;
 import clickledger.bench.traffic.Scenario;
 import clickledger.bench.traffic.Schedule;
 import clickledger.bench.traffic.Stretch;
+import clickledger.bench.traffic.TrafficFormat;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
 import clickledger.cli.node.CreationOptions;
@@ -102,10 +102,10 @@ final class LoadOptions {
     MixOptions mix = new MixOptions();
 
     @Option(names = "--ids", paramLabel = "SHAPE", description = "uuid (the default), long or sequential.")
-    Format.Ids ids = Format.DEFAULT.ids();
+    TrafficFormat.Ids ids = TrafficFormat.DEFAULT.ids();
 
     @Option(names = "--times", paramLabel = "FORM", description = "epoch (the default) or rfc3339.")
-    Format.Times times = Format.DEFAULT.times();
+    TrafficFormat.Times times = TrafficFormat.DEFAULT.times();
 
     @Option(names = "--request-size", paramLabel = "N", description = "Attempts in a request (100).")
     int requestSize = 100;
@@ -202,7 +202,7 @@ final class LoadOptions {
                 Population.atScale(scale, skew),
                 new Schedule(stretches),
                 chosen.voidDelaysMs(length),
-                new LoadPlan.Sending(new Format(ids, times), requestSize, senders(manualClock), part - 1, parts),
+                new LoadPlan.Sending(new TrafficFormat(ids, times), requestSize, senders(manualClock), part - 1, parts),
                 reads,
                 checkedAdvertisers);
     }

@@ -32,7 +32,7 @@ final class Freshness {
     private final Meter meter;
     private final LongSupplier offsetMs;
     private final BooleanSupplier sending;
-    private final Sender sender;
+    private final LoadSender sender;
 
     private record Probe(String phase, long sentNs, String path) {}
 
@@ -40,7 +40,7 @@ final class Freshness {
             Target target,
             Traffic traffic,
             Meter meter,
-            Sender sender,
+            LoadSender sender,
             LongSupplier offsetMs,
             BooleanSupplier sending) {
         this.target = target;

@@ -1,8 +1,8 @@
 package clickledger.bench.run;
 
-import clickledger.bench.traffic.Format;
 import clickledger.bench.traffic.Population;
 import clickledger.bench.traffic.Schedule;
+import clickledger.bench.traffic.TrafficFormat;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public record LoadPlan(
         int checkedAdvertisers) {
 
     /** Part {@code part} of {@code parts}, from 0, sends that share of the requests. Part 0 also does all the rest. */
-    public record Sending(Format format, int requestSize, int threads, int part, int parts) {
+    public record Sending(TrafficFormat format, int requestSize, int threads, int part, int parts) {
         public Sending {
             if (requestSize < 1 || requestSize > 10_000) {
                 throw new IllegalArgumentException("a request holds 1 to 10,000 attempts");

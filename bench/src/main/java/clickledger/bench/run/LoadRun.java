@@ -42,7 +42,7 @@ public final class LoadRun {
     /** Only sends. Any server that takes {@code POST /v1/clicks} will do, if the plan voids nothing. */
     public LoadReport sendOnly() {
         Traffic traffic = traffic(() -> 1, () -> System.currentTimeMillis() + LEAD_MS);
-        Sender sender = new Sender(writer, traffic, plan.sending(), meter);
+        LoadSender sender = new LoadSender(writer, traffic, plan.sending(), meter);
         Sent sent = new RealTimeRun(plan.schedule(), plan.sending(), sender, meter, startNs(traffic)).run(listener);
         return report(traffic, sent, null, null);
     }
@@ -60,7 +60,7 @@ public final class LoadRun {
 
     private LoadReport onRealClock(Target target) {
         Traffic traffic = traffic(target::unusedSeed, () -> System.currentTimeMillis() + LEAD_MS);
-        Sender sender = new Sender(writer, traffic, plan.sending(), meter);
+        LoadSender sender = new LoadSender(writer, traffic, plan.sending(), meter);
         long startNs = startNs(traffic);
         LongSupplier offsetMs = () -> (System.nanoTime() - startNs) / 1_000_000;
         Crew observers = startDashboards(target, traffic, sender, offsetMs, startNs);
@@ -86,7 +86,7 @@ public final class LoadRun {
     private LoadReport onManualClock(Target target) {
         Billing billing = target.billing();
         Traffic traffic = traffic(target::unusedSeed, () -> billing.nextStartMs(target.nowMs()));
-        Sender sender = new Sender(writer, traffic, plan.sending(), meter);
+        LoadSender sender = new LoadSender(writer, traffic, plan.sending(), meter);
         ManualClockRun run = new ManualClockRun(target, traffic, sender, meter);
         Crew observers = startDashboards(target, traffic, sender, run::offsetMs, System.nanoTime());
         Sent sent = whileObserved(observers, sender, () -> run.run(listener));
@@ -110,7 +110,8 @@ public final class LoadRun {
         return report(traffic, sent, sealSeconds, check);
     }
 
-    private Crew startDashboards(Target target, Traffic traffic, Sender sender, LongSupplier offsetMs, long startNs) {
+    private Crew startDashboards(
+            Target target, Traffic traffic, LoadSender sender, LongSupplier offsetMs, long startNs) {
         Crew observers = new Crew(sender::fail);
         if (plan.readsPerSecond() > 0) {
             Dashboards dashboards = new Dashboards(target.client(), traffic, meter, offsetMs);
@@ -119,7 +120,7 @@ public final class LoadRun {
         return observers;
     }
 
-    private Sent whileObserved(Crew observers, Sender sender, Supplier<Sent> run) {
+    private Sent whileObserved(Crew observers, LoadSender sender, Supplier<Sent> run) {
         Sent sent;
         try {
             sent = run.get();

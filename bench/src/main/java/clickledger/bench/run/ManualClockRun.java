@@ -10,11 +10,11 @@ final class ManualClockRun {
     private final Target target;
     private final Traffic traffic;
     private final Schedule schedule;
-    private final Sender sender;
+    private final LoadSender sender;
     private final Meter meter;
     private volatile long offsetMs;
 
-    ManualClockRun(Target target, Traffic traffic, Sender sender, Meter meter) {
+    ManualClockRun(Target target, Traffic traffic, LoadSender sender, Meter meter) {
         this.target = target;
         this.traffic = traffic;
         this.schedule = traffic.schedule();

@@ -14,13 +14,13 @@ final class RealTimeRun {
 
     private final Schedule schedule;
     private final LoadPlan.Sending sending;
-    private final Sender sender;
+    private final LoadSender sender;
     private final Meter meter;
     private final long startNs;
     private volatile boolean stopped;
     private volatile long verdictsUntilMs;
 
-    RealTimeRun(Schedule schedule, LoadPlan.Sending sending, Sender sender, Meter meter, long startNs) {
+    RealTimeRun(Schedule schedule, LoadPlan.Sending sending, LoadSender sender, Meter meter, long startNs) {
         this.schedule = schedule;
         this.sending = sending;
         this.sender = sender;

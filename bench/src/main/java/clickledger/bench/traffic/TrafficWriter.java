@@ -24,12 +24,12 @@ public final class TrafficWriter {
     private static final int TRY_SHIFT = 44;
 
     private final Traffic traffic;
-    private final Format format;
+    private final TrafficFormat format;
     private final Dice[] idWords = new Dice[4];
     private final Dice source;
     private final TrafficLine line = new TrafficLine();
 
-    public TrafficWriter(Traffic traffic, Format format) {
+    public TrafficWriter(Traffic traffic, TrafficFormat format) {
         this.traffic = traffic;
         this.format = format;
         for (int word = 0; word < idWords.length; word++) {
@@ -66,7 +66,7 @@ public final class TrafficWriter {
 
     private void eventTime(long epochMs) {
         line.text(EVENT_TIME);
-        if (format.times() == Format.Times.EPOCH) {
+        if (format.times() == TrafficFormat.Times.EPOCH) {
             line.number(epochMs);
         } else {
             line.text('"').rfc3339(epochMs).text('"');

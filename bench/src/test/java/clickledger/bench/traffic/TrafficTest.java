@@ -41,7 +41,7 @@ class TrafficTest {
         Schedule schedule = new Schedule(Scenario.history(23_000, 1000, 1, Mix.LANTERNFIELD));
         Traffic traffic = new Traffic(1, START_MS, Population.atScale(0.1, 1), schedule, List.of(0L));
 
-        Map<Long, Long> byAgeInHours = attempts(traffic, Format.DEFAULT).stream()
+        Map<Long, Long> byAgeInHours = attempts(traffic, TrafficFormat.DEFAULT).stream()
                 .collect(groupingBy(attempt -> Math.max(0, START_MS - attempt.eventTimeMs) / HOUR_MS, counting()));
 
         assertThat(byAgeInHours).hasSize(23).containsKeys(0L, 22L);
@@ -51,7 +51,7 @@ class TrafficTest {
     @Test
     void sharesAreTheStatedOnes() {
         Traffic traffic = traffic(1, Scenario.STEADY, 5, DAY, Mix.LANTERNFIELD);
-        List<Attempt> attempts = attempts(traffic, Format.DEFAULT);
+        List<Attempt> attempts = attempts(traffic, TrafficFormat.DEFAULT);
         Map<String, Attempt> clicks = firstAttempts(attempts);
         double all = clicks.size();
 
@@ -99,7 +99,7 @@ class TrafficTest {
     @Test
     void theSameSeedGivesTheSameBytesInEveryRelease() {
         Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
-        new TrafficWriter(traffic(1, Scenario.STEADY, 5, DAY, Mix.LANTERNFIELD), Format.DEFAULT)
+        new TrafficWriter(traffic(1, Scenario.STEADY, 5, DAY, Mix.LANTERNFIELD), TrafficFormat.DEFAULT)
                 .addAttempt(1000, batch);
         assertThat(batch.build().toString().strip()).isEqualTo("""
                 {"click_id":"f2624d5f-efca-425e-8b06-7e9f178cdab8","advertiser_id":38806,"ad_id":158806,\
@@ -108,8 +108,8 @@ class TrafficTest {
 
     @Test
     void anotherSeedSharesNoIdsAndNoAdvertisers() {
-        List<Attempt> first = attempts(minute(1, Mix.LANTERNFIELD), Format.DEFAULT);
-        List<Attempt> second = attempts(minute(2, Mix.LANTERNFIELD), Format.DEFAULT);
+        List<Attempt> first = attempts(minute(1, Mix.LANTERNFIELD), TrafficFormat.DEFAULT);
+        List<Attempt> second = attempts(minute(2, Mix.LANTERNFIELD), TrafficFormat.DEFAULT);
         Set<String> ids = firstAttempts(first).keySet();
         assertThat(second).noneMatch(attempt -> ids.contains(attempt.id) || attempt.advertiser <= 1_000_000);
         assertThat(ids).allMatch(id -> UUID.fromString(id).toString().equals(id));
@@ -117,12 +117,14 @@ class TrafficTest {
 
     @ParameterizedTest
     @EnumSource
-    void expectedTotalsMatchAPlainCountOfWhatIsSent(Format.Ids ids) {
+    void expectedTotalsMatchAPlainCountOfWhatIsSent(TrafficFormat.Ids ids) {
         Mix heavy = new Mix(0.2, 0.5, 0.3, Mix.LANTERNFIELD.late(), new Mix.Retries(0.5, 0.5), Idle.partition(7));
         Traffic traffic = minute(3, heavy);
-        Map<String, Attempt> clicks = firstAttempts(attempts(traffic, new Format(ids, Format.Times.RFC3339)));
-        Set<String> voided = new HashSet<>(verdictIds(traffic, new Format(ids, Format.Times.EPOCH), "void"));
-        List<String> retracted = verdictIds(traffic, new Format(ids, Format.Times.EPOCH), "retract");
+        Map<String, Attempt> clicks =
+                firstAttempts(attempts(traffic, new TrafficFormat(ids, TrafficFormat.Times.RFC3339)));
+        Set<String> voided =
+                new HashSet<>(verdictIds(traffic, new TrafficFormat(ids, TrafficFormat.Times.EPOCH), "void"));
+        List<String> retracted = verdictIds(traffic, new TrafficFormat(ids, TrafficFormat.Times.EPOCH), "retract");
         assertThat(retracted).isNotEmpty().allMatch(voided::remove);
         assertThat(voided).allMatch(id -> clicks.remove(id) != null);
 
@@ -140,8 +142,8 @@ class TrafficTest {
     @Test
     void bothTimeFormatsNameTheSameInstants() {
         Traffic traffic = minute(1, Mix.LANTERNFIELD);
-        assertThat(attempts(traffic, new Format(Format.Ids.UUID, Format.Times.RFC3339)))
-                .isEqualTo(attempts(traffic, Format.DEFAULT));
+        assertThat(attempts(traffic, new TrafficFormat(TrafficFormat.Ids.UUID, TrafficFormat.Times.RFC3339)))
+                .isEqualTo(attempts(traffic, TrafficFormat.DEFAULT));
     }
 
     @Test
@@ -149,10 +151,10 @@ class TrafficTest {
         Traffic traffic =
                 traffic(1, Scenario.IDLE_AND_STORM, 1000, Duration.ofMinutes(1), Mix.LANTERNFIELD.withVoided(0.2));
         Set<Long> partitions = new HashSet<>();
-        attempts(traffic, Format.DEFAULT).stream()
+        attempts(traffic, TrafficFormat.DEFAULT).stream()
                 .filter(attempt -> attempt.dueMs >= 15_000 && attempt.dueMs < 30_000)
                 .forEach(attempt -> partitions.add(partition(attempt.id)));
-        verdicts(traffic, Format.DEFAULT, 15_000, 30_000)
+        verdicts(traffic, TrafficFormat.DEFAULT, 15_000, 30_000)
                 .forEach(verdict ->
                         partitions.add(partition(verdict.get("click_id").asString())));
         assertThat(partitions)
@@ -165,10 +167,14 @@ class TrafficTest {
     @Test
     void weekOldVoidsNameTheirClicksEventTime() {
         Traffic traffic = traffic(1, Scenario.OLD_VERDICTS, 100, Duration.ofMinutes(1), Mix.LANTERNFIELD);
-        Map<String, Attempt> clicks = firstAttempts(attempts(traffic, Format.DEFAULT));
+        Map<String, Attempt> clicks = firstAttempts(attempts(traffic, TrafficFormat.DEFAULT));
         long weekMs = 7 * 24 * HOUR_MS;
-        assertThat(verdicts(traffic, Format.DEFAULT, 0, weekMs)).isEmpty();
-        assertThat(verdicts(traffic, Format.DEFAULT, weekMs, traffic.schedule().durationMs()))
+        assertThat(verdicts(traffic, TrafficFormat.DEFAULT, 0, weekMs)).isEmpty();
+        assertThat(verdicts(
+                        traffic,
+                        TrafficFormat.DEFAULT,
+                        weekMs,
+                        traffic.schedule().durationMs()))
                 .hasSizeBetween(2_700, 3_100)
                 .allMatch(verdict -> verdict.get("event_time").asLong()
                         == clicks.get(verdict.get("click_id").asString()).eventTimeMs);
@@ -183,7 +189,7 @@ class TrafficTest {
         return new Traffic(seed, START_MS, Population.atScale(0.1, 1), schedule, scenario.voidDelaysMs(duration));
     }
 
-    private static List<Attempt> attempts(Traffic traffic, Format format) {
+    private static List<Attempt> attempts(Traffic traffic, TrafficFormat format) {
         TrafficWriter writer = new TrafficWriter(traffic, format);
         Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
         List<Attempt> attempts = new ArrayList<>();
@@ -222,17 +228,17 @@ class TrafficTest {
     }
 
     private static List<String> verdictIds(Traffic traffic, String action) {
-        return verdictIds(traffic, Format.DEFAULT, action);
+        return verdictIds(traffic, TrafficFormat.DEFAULT, action);
     }
 
-    private static List<String> verdictIds(Traffic traffic, Format format, String action) {
+    private static List<String> verdictIds(Traffic traffic, TrafficFormat format, String action) {
         return verdicts(traffic, format, 0, traffic.schedule().durationMs()).stream()
                 .filter(verdict -> verdict.get("action").asString().equals(action))
                 .map(verdict -> verdict.get("click_id").asString())
                 .toList();
     }
 
-    private static List<JsonNode> verdicts(Traffic traffic, Format format, long fromMs, long toMs) {
+    private static List<JsonNode> verdicts(Traffic traffic, TrafficFormat format, long fromMs, long toMs) {
         TrafficWriter writer = new TrafficWriter(traffic, format);
         Batch.Builder batch = new Batch.Builder(Batch.Kind.VERDICTS);
         List<JsonNode> verdicts = new ArrayList<>();

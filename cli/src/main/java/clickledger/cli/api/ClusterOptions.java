@@ -2,7 +2,7 @@ package clickledger.cli.api;
 
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.node.AdminFolder;
-import clickledger.cli.node.Founding;
+import clickledger.cli.node.NewCluster;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.ClientOptions;
 import clickledger.cluster.config.ConfigException;
@@ -67,7 +67,7 @@ public final class ClusterOptions {
     /** The client's settings, to be tuned and opened by the caller. */
     public ClientOptions client() throws IOException {
         ClientOptions client = ClickLedgerClient.to(urls().toArray(String[]::new));
-        Path token = givenOrInDirectory(tokenFile, Founding.ADMIN_TOKEN_FILE);
+        Path token = givenOrInDirectory(tokenFile, NewCluster.ADMIN_TOKEN_FILE);
         String text = token != null ? Files.readString(token) : System.getenv(TOKEN_VARIABLE);
         if (text != null) {
             client.token(text.strip());

@@ -69,7 +69,7 @@ public final class CountsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (ClickLedgerClient client = Downloads.open(cluster)) {
-            Query query = query(client);
+            QueryString query = query(client);
             if (csv) {
                 Downloads.save(client.download(query.text(), Downloads.CSV), null, output);
                 return 0;
@@ -87,11 +87,11 @@ public final class CountsCommand implements Callable<Integer> {
         return 0;
     }
 
-    private Query query(ClickLedgerClient client) {
+    private QueryString query(ClickLedgerClient client) {
         String extension = csv ? ".csv" : "";
-        Query query = subject.ad != null
-                ? Query.of("/v1/advertisers/%s/ads/%s/counts" + extension, advertiser, subject.ad)
-                : Query.of("/v1/advertisers/%s/" + (subject.byAd ? "ads" : "counts") + extension, advertiser);
+        QueryString query = subject.ad != null
+                ? QueryString.of("/v1/advertisers/%s/ads/%s/counts" + extension, advertiser, subject.ad)
+                : QueryString.of("/v1/advertisers/%s/" + (subject.byAd ? "ads" : "counts") + extension, advertiser);
         query = query.with("step", subject.byAd ? null : step).with("as_of", asOf);
         if (from != null && to != null) {
             return query.with("from", from).with("to", to);

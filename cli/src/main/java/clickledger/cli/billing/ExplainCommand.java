@@ -114,6 +114,6 @@ public final class ExplainCommand {
             @Mixin Walk walk)
             throws IOException {
         walk.print(explanation -> explanation.click(
-                Query.of("/v1/explain").with("click_id", clickId).with("event_time", eventTime)));
+                QueryString.of("/v1/explain").with("click_id", clickId).with("event_time", eventTime)));
     }
 }

@@ -28,7 +28,7 @@ record Explanation(ClickLedgerClient client, int limit) {
 
     /** {@code depth} is how many levels of parts to follow. */
     Step invoice(String period, String advertiser, int depth) {
-        ObjectNode invoice = page(Query.of("/v1/periods/%s/invoices/%s", period, advertiser));
+        ObjectNode invoice = page(QueryString.of("/v1/periods/%s/invoices/%s", period, advertiser));
         return step(
                 "invoice",
                 Wording.invoice(invoice),
@@ -47,7 +47,7 @@ record Explanation(ClickLedgerClient client, int limit) {
 
     Step line(String text, String period, String advertiser, String ad, String servicePeriod, int depth) {
         ObjectNode line =
-                page(Query.of("/v1/periods/%s/invoices/%s/lines/%s/%s", period, advertiser, ad, servicePeriod));
+                page(QueryString.of("/v1/periods/%s/invoices/%s/lines/%s/%s", period, advertiser, ad, servicePeriod));
         return step("line", text, line, "windows", window -> {
             Instant start = Instant.parse(Wording.text(window, "start"));
             String billed = "window " + start + ": " + Wording.figures(window);
@@ -62,7 +62,7 @@ record Explanation(ClickLedgerClient client, int limit) {
     }
 
     Step entry(String entryId) {
-        ObjectNode explained = page(Query.of("/v1/advertisers/%s/ledger/%s", entryId.split("-", -1)[0], entryId));
+        ObjectNode explained = page(QueryString.of("/v1/advertisers/%s/ledger/%s", entryId.split("-", -1)[0], entryId));
         List<Step> parts = new ArrayList<>();
         if (explained.hasNonNull("evidence")) {
             parts.add(Step.leaf(
@@ -85,7 +85,7 @@ record Explanation(ClickLedgerClient client, int limit) {
         return new Step(causes.kind(), causes.text(), causes.data(), parts, causes.more());
     }
 
-    Step click(Query query) {
+    Step click(QueryString query) {
         ObjectNode click = (ObjectNode) client.get(query.text());
         String text = "click %s, in window %s of ad %s of advertiser %s"
                 .formatted(
@@ -109,7 +109,7 @@ record Explanation(ClickLedgerClient client, int limit) {
         return new Step("cause", Wording.cause(change.get("cause")), change.get("cause"), parts, false);
     }
 
-    private Step revisions(String text, Query query, int depth) {
+    private Step revisions(String text, QueryString query, int depth) {
         return step(
                 "window",
                 text,
@@ -120,14 +120,14 @@ record Explanation(ClickLedgerClient client, int limit) {
                         : entry(Wording.text(entry, "entry_id")));
     }
 
-    private static Query windowQuery(String advertiser, String ad, Instant start) {
-        return Query.of("/v1/advertisers/%s/ledger", advertiser)
+    private static QueryString windowQuery(String advertiser, String ad, Instant start) {
+        return QueryString.of("/v1/advertisers/%s/ledger", advertiser)
                 .with("ad_id", ad)
                 .with("from", start)
                 .with("to", start.plus(Duration.ofMinutes(1)));
     }
 
-    private ObjectNode page(Query query) {
+    private ObjectNode page(QueryString query) {
         return (ObjectNode) client.get(query.with("limit", limit).text());
     }
 

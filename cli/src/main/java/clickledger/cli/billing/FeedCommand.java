@@ -54,7 +54,7 @@ public final class FeedCommand implements Callable<Integer> {
         long entries = 0;
         JsonNode page;
         do {
-            page = client.get(Query.of("/v1/feed")
+            page = client.get(QueryString.of("/v1/feed")
                     .with("limit", PAGE_ENTRIES)
                     .with("cursor", file.cursor())
                     .text());

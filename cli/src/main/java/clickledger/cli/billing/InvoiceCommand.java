@@ -45,7 +45,7 @@ public final class InvoiceCommand {
             @Mixin Output output)
             throws IOException {
         try (ClickLedgerClient client = Downloads.open(cluster)) {
-            Query query = Query.of("/v1/periods/%s/invoices/%s", period, advertiser);
+            QueryString query = QueryString.of("/v1/periods/%s/invoices/%s", period, advertiser);
             ObjectNode invoice = (ObjectNode) client.get(query.with("limit", 1).text());
             invoice.remove("next_cursor");
             invoice.putArray("lines")
@@ -67,7 +67,7 @@ public final class InvoiceCommand {
             @Mixin Output output)
             throws IOException {
         try (ClickLedgerClient client = Downloads.open(cluster)) {
-            Query query = Query.of("/v1/periods/%s/invoices/%s/print", period, advertiser);
+            QueryString query = QueryString.of("/v1/periods/%s/invoices/%s/print", period, advertiser);
             byte[] page = client.download(query.text(), "text/html");
             // A proxy's own page is HTML too.
             if (!new String(page, UTF_8).contains("<title>Invoice ")) {
@@ -85,7 +85,9 @@ public final class InvoiceCommand {
             throws IOException {
         try (ClickLedgerClient client = Downloads.open(cluster)) {
             List<JsonNode> invoices = client.list(
-                            Query.of("/v1/advertisers/%s/invoices", advertiser).text(), "invoices")
+                            QueryString.of("/v1/advertisers/%s/invoices", advertiser)
+                                    .text(),
+                            "invoices")
                     .toList();
             output.report(
                     Map.of("invoices", invoices),
@@ -110,7 +112,8 @@ public final class InvoiceCommand {
         String name = (lines ? "lines." : "invoices.") + format.name().toLowerCase(Locale.ROOT);
         try (ClickLedgerClient client = Downloads.open(cluster)) {
             Downloads.save(
-                    client.download(Query.of("/v1/periods/%s/%s", period, name).text(), format.mediaType),
+                    client.download(
+                            QueryString.of("/v1/periods/%s/%s", period, name).text(), format.mediaType),
                     file,
                     output);
         }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
-import clickledger.cli.billing.Query;
+import clickledger.cli.billing.QueryString;
 import clickledger.cli.files.CsvGuard;
 import clickledger.client.ClickLedgerClient;
 import clickledger.server.http.Csv;
@@ -45,7 +45,7 @@ public final class ClicksCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Query query = Query.of("/v1/advertisers/%s/ads/%s/clicks", advertiser, ad)
+        QueryString query = QueryString.of("/v1/advertisers/%s/ads/%s/clicks", advertiser, ad)
                 .with("from", range.from)
                 .with("to", range.to)
                 .with("source", range.source)

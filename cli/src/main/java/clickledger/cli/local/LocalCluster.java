@@ -1,7 +1,7 @@
 package clickledger.cli.local;
 
 import clickledger.cli.node.AdminFolder;
-import clickledger.cli.node.Founding;
+import clickledger.cli.node.NewCluster;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
@@ -47,7 +47,7 @@ public final class LocalCluster {
     }
 
     public static boolean exists(Path directory) {
-        return Files.exists(directory.resolve(Founding.ADMIN_TOKEN_FILE));
+        return Files.exists(directory.resolve(NewCluster.ADMIN_TOKEN_FILE));
     }
 
     public static LocalCluster open(Path directory) throws IOException {
@@ -70,7 +70,7 @@ public final class LocalCluster {
             throw new ConfigException(directory + " holds a cluster already");
         }
         if (Files.isDirectory(directory) && !new LocalCluster(directory).nodes().isEmpty()) {
-            throw new ConfigException(directory + " holds nodes' folders but no " + Founding.ADMIN_TOKEN_FILE
+            throw new ConfigException(directory + " holds nodes' folders but no " + NewCluster.ADMIN_TOKEN_FILE
                     + "; put that back, or choose another folder");
         }
         if (nodes < 1 || port < 1 || LocalPorts.peerPort(port, nodes) > 0xFFFF) {
@@ -94,7 +94,7 @@ public final class LocalCluster {
             // Its nodes can't tell it from a cluster of separate machines.
             settings.put(Setting.PURPOSE.name(), "test");
         }
-        Founding founding = Founding.of(members, settings, shape.manualClock, !shape.tls);
+        NewCluster founding = NewCluster.of(members, settings, shape.manualClock, !shape.tls);
         for (Member member : members) {
             LocalNode node = new LocalNode(member.id(), directory.resolve(NODE_PREFIX + member.id()));
             NodeConfig.create(
@@ -120,7 +120,7 @@ public final class LocalCluster {
     }
 
     public String token() throws IOException {
-        return Files.readString(directory.resolve(Founding.ADMIN_TOKEN_FILE)).strip();
+        return Files.readString(directory.resolve(NewCluster.ADMIN_TOKEN_FILE)).strip();
     }
 
     public List<LocalNode> nodes() {

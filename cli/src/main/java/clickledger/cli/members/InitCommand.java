@@ -2,7 +2,7 @@ package clickledger.cli.members;
 
 import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.CreationOptions;
-import clickledger.cli.node.Founding;
+import clickledger.cli.node.NewCluster;
 import clickledger.cli.node.NodeAddress;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.backup.Restore;
@@ -65,7 +65,7 @@ public final class InitCommand implements Callable<Integer> {
         if (members.stream().map(Member::url).distinct().count() < members.size()) {
             throw new ConfigException("two nodes have the same host and port");
         }
-        Founding founding = found(members);
+        NewCluster founding = found(members);
         AdminFolder admin = AdminFolder.create(out.resolve("admin"), founding);
         PrintWriter report = command.commandLine().getOut();
         for (Member member : members) {
@@ -84,8 +84,8 @@ public final class InitCommand implements Callable<Integer> {
         return backup == null ? start : "clickledger restore --from BACKUP --config DIR && " + start;
     }
 
-    private Founding found(List<Member> members) throws IOException {
-        Founding fresh = Founding.of(members, creation.settings, creation.manualClock, false);
+    private NewCluster found(List<Member> members) throws IOException {
+        NewCluster fresh = NewCluster.of(members, creation.settings, creation.manualClock, false);
         if (backup == null ? snapshot != null : creation.manualClock != null) {
             throw new ConfigException("--snapshot needs --from-backup, and a backup brings its own kind of clock");
         }
@@ -93,6 +93,6 @@ public final class InitCommand implements Callable<Integer> {
             return fresh;
         }
         Restore restore = Restore.of(new BackupFolder(backup), snapshot, creation.settings);
-        return new Founding(restore.define(fresh.definition()), fresh.adminToken(), fresh.settings());
+        return new NewCluster(restore.define(fresh.definition()), fresh.adminToken(), fresh.settings());
     }
 }

@@ -24,7 +24,7 @@ public record AdminFolder(Path directory) {
         return Files.exists(directory.resolve(URLS_FILE));
     }
 
-    public static AdminFolder create(Path directory, Founding founding) throws IOException {
+    public static AdminFolder create(Path directory, NewCluster founding) throws IOException {
         ClusterDefinition definition = founding.definition();
         Durable.createDirectories(directory);
         founding.writeAdminToken(directory);

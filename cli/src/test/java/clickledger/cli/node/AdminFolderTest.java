@@ -15,7 +15,7 @@ class AdminFolderTest {
     void aLaterNodeGetsTheSettingsThatInitWasGivenUnlessItHasItsOwn(@TempDir Path folder) throws IOException {
         NodeAddress address = new NodeAddress("a.example", 7400, null);
         Map<String, String> given = Map.of("data.dir", "/srv/clicks", "disk.reserve", "9g", "shards", "2");
-        AdminFolder.create(folder.resolve("admin"), Founding.of(List.of(address.member(1)), given, null, false));
+        AdminFolder.create(folder.resolve("admin"), NewCluster.of(List.of(address.member(1)), given, null, false));
 
         new AdminFolder(folder.resolve("admin"))
                 .writeNode(1, address, folder.resolve("later"), Map.of("disk.reserve", "5g"));

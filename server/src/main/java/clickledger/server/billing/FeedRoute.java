@@ -35,7 +35,10 @@ public final class FeedRoute {
             boolean caughtUp,
             @Nullable Instant watermark) {}
 
-    /** Shards take turns, from {@code nextShard}, so that a busy one starves no other. An empty place is the start. */
+    /**
+     * Shards take turns, from {@code nextShard}, so that a busy one starves no other. An empty place is the start. Readers
+     * keep cursors for ever, and this record's name is in their checksum.
+     */
     record FeedCursor(String clusterId, int nextShard, List<String> places) {}
 
     public FeedRoute(NodeServices node) {

@@ -47,6 +47,10 @@ class LoggedBoundariesTest {
                 .toList();
 
         assertGoesOnFrom(leader, replay(migrated));
+        // With an archive that lags, only the next writes show a roll.
+        assertGoesOnFrom(
+                leader,
+                replay(migrated.stream().filter(entry -> !isListing(entry)).toList()));
 
         // Here the old release rolled after its last entry, and nothing in the log says so.
         int rolled = IntStream.range(0, leader.log.size())
@@ -58,6 +62,15 @@ class LoggedBoundariesTest {
         LoneShard thatRolled = replay(leader.log.subList(0, rolled + 1));
         assertThat(segments(cutShort)).isEqualTo(segments(thatRolled));
         assertThat(batches(cutShort)).isEqualTo(batches(thatRolled));
+
+        // Here only its listing does, which must count before any new entry comes.
+        int listed = IntStream.range(rolled, migrated.size())
+                .filter(index -> isListing(migrated.get(index)))
+                .findFirst()
+                .orElseThrow();
+        assertThat(justReplayed(migrated.subList(0, listed + 1)).status().batches())
+                .isEqualTo(
+                        justReplayed(leader.log.subList(0, listed + 1)).status().batches());
     }
 
     @Test
@@ -96,11 +109,20 @@ class LoggedBoundariesTest {
     }
 
     private static LoneShard replay(List<byte[]> log) {
+        LoneShard replica = justReplayed(log);
+        replica.settle();
+        return replica;
+    }
+
+    private static LoneShard justReplayed(List<byte[]> log) {
         LoneShard replica = shard(HUGE_SEGMENTS);
         replica.log.addAll(log);
         replica.rebuild();
-        replica.settle();
         return replica;
+    }
+
+    private static boolean isListing(byte[] entry) {
+        return Header.read(entry, 0).id().equals("click.log.listing");
     }
 
     private static void assertGoesOnFrom(LoneShard leader, LoneShard replica) {
@@ -138,9 +160,7 @@ class LoggedBoundariesTest {
         Header header = Header.read(entry, 0);
         byte[] body = Arrays.copyOfRange(entry, header.sizeBytes(), entry.length);
         if (!header.id().equals("click.log.writes")) {
-            return header.id().equals("click.log.listing")
-                    ? oldEntry('l', body.length, body)
-                    : oldEntry('c', 0, new byte[0]);
+            return isListing(entry) ? oldEntry('l', body.length, body) : oldEntry('c', 0, new byte[0]);
         }
         ByteReader added = new ByteReader(body, Integer.BYTES, body.length);
         added.readByte();

@@ -29,8 +29,8 @@ final class LedgerWriter {
     private final RunStore store;
     private final RunSet runSet;
     private final Statements statements;
-    private final Steps publishing;
-    private final Steps saving;
+    private final StepQueue publishing;
+    private final StepQueue saving;
     private final ChainWatch watch;
 
     /** Used off the loop, by one step of {@link #publishing} at a time. */
@@ -46,8 +46,8 @@ final class LedgerWriter {
     LedgerWriter(ReplicaContext context, RunStore store, LedgerLimits limits, LedgerCheckpoint state) {
         this.context = context;
         this.store = store;
-        publishing = new Steps(context.loop());
-        saving = new Steps(context.loop());
+        publishing = new StepQueue(context.loop());
+        saving = new StepQueue(context.loop());
         deleteOrphans(context, state);
         runSet = new RunSet(
                 context,

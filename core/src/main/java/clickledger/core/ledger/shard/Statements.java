@@ -37,7 +37,7 @@ final class Statements {
     private final ReplicaContext context;
     private final RunStore store;
     private final RunSet runSet;
-    private final Steps steps;
+    private final StepQueue steps;
     private final int maxHeldLines;
 
     /** Why the statement that is being written was last thrown away. */
@@ -62,7 +62,7 @@ final class Statements {
         this.context = context;
         this.store = store;
         this.runSet = runSet;
-        steps = new Steps(context.loop());
+        steps = new StepQueue(context.loop());
     }
 
     void restore(Saved saved) {

@@ -1,8 +1,8 @@
 package clickledger.bench.traffic;
 
 /** How ids and times are spelled. */
-public record Format(Ids ids, Times times) {
-    public static final Format DEFAULT = new Format(Ids.UUID, Times.EPOCH);
+public record TrafficFormat(Ids ids, Times times) {
+    public static final TrafficFormat DEFAULT = new TrafficFormat(Ids.UUID, Times.EPOCH);
 
     public enum Ids {
         /** A random UUID of 36 characters. */

@@ -5,12 +5,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs steps that wait for other threads, strictly one after another. A step that fails stops the replica. */
-final class Steps {
+final class StepQueue {
     private final Loop loop;
     private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
     private int unfinished;
 
-    Steps(Loop loop) {
+    StepQueue(Loop loop) {
         this.loop = loop;
     }
 

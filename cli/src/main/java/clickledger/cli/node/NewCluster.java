@@ -17,10 +17,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A new cluster on its way to disk: its definition, its first token, and the settings given for all its nodes. */
-public record Founding(ClusterDefinition definition, String adminToken, Settings settings) {
+public record NewCluster(ClusterDefinition definition, String adminToken, Settings settings) {
     public static final String ADMIN_TOKEN_FILE = "admin.token";
 
-    public static Founding of(
+    public static NewCluster of(
             List<Member> founders, Map<String, String> texts, @Nullable Instant manualClock, boolean local) {
         Settings settings = new Settings(
                 texts,
@@ -28,7 +28,7 @@ public record Founding(ClusterDefinition definition, String adminToken, Settings
                         .filter(setting -> !setting.equals(Setting.NODE_ID))
                         .toList());
         String token = Secrets.create();
-        return new Founding(
+        return new NewCluster(
                 ClusterDefinition.create(settings, founders, manualClock, Secrets.sha256(token), local),
                 token,
                 settings);

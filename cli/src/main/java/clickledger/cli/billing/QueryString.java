@@ -6,20 +6,20 @@ import java.net.URLEncoder;
 import org.jspecify.annotations.Nullable;
 
 /** A path and query made of what the user typed. The node checks the values, and names one that is wrong. */
-public record Query(String text) {
+public record QueryString(String text) {
     /** Fills each {@code %s} of the path. */
-    public static Query of(String path, String... segments) {
+    public static QueryString of(String path, String... segments) {
         Object[] escaped = new Object[segments.length];
         for (int i = 0; i < segments.length; i++) {
             escaped[i] = escape(segments[i]);
         }
-        return new Query(path.formatted(escaped));
+        return new QueryString(path.formatted(escaped));
     }
 
-    public Query with(String name, @Nullable Object value) {
+    public QueryString with(String name, @Nullable Object value) {
         return value == null
                 ? this
-                : new Query(text + (text.contains("?") ? "&" : "?") + name + "=" + escape(value.toString()));
+                : new QueryString(text + (text.contains("?") ? "&" : "?") + name + "=" + escape(value.toString()));
     }
 
     private static String escape(String value) {

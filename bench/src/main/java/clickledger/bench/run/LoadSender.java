@@ -18,14 +18,14 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /** Turns spans of the traffic into requests, and keeps the run's first failure. */
-final class Sender {
+final class LoadSender {
     private final ClickLedgerClient client;
     private final Traffic traffic;
     private final LoadPlan.Sending sending;
     private final Meter meter;
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
 
-    Sender(ClickLedgerClient client, Traffic traffic, LoadPlan.Sending sending, Meter meter) {
+    LoadSender(ClickLedgerClient client, Traffic traffic, LoadPlan.Sending sending, Meter meter) {
         this.client = client;
         this.traffic = traffic;
         this.sending = sending;
@@ -92,14 +92,14 @@ final class Sender {
 
     private void send(Batch batch, Consumer<BatchResult> onConfirmed) {
         failWith(client.send(batch).thenAccept(result -> {
-            result.outcomes().forEach(Sender::requireConfirmed);
+            result.outcomes().forEach(LoadSender::requireConfirmed);
             onConfirmed.accept(result);
         }));
     }
 
     /** Sends a click that is no part of the traffic, and is not measured. */
     void sendProbe(Click click) {
-        failWith(client.submit(click).thenAccept(Sender::requireConfirmed));
+        failWith(client.submit(click).thenAccept(LoadSender::requireConfirmed));
     }
 
     private void failWith(CompletableFuture<?> write) {
