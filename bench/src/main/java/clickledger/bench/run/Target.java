@@ -10,6 +10,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,18 @@ public final class Target {
                 Duration.ofMillis(billing.required("grace_ms").asLong()));
     }
 
+    /** A status has no time while the shard that tells it is out of reach. */
     long nowMs() {
-        return timeMs(client.get("/v1/status").required("now"));
+        AtomicLong nowMs = new AtomicLong();
+        await("the cluster time", PATIENCE, () -> {
+            JsonNode now = client.get("/v1/status").path("now");
+            if (!now.isString()) {
+                return "the status has none";
+            }
+            nowMs.set(timeMs(now));
+            return null;
+        });
+        return nowMs.get();
     }
 
     /** Empty while the cluster can't say. */
@@ -57,8 +68,9 @@ public final class Target {
         try {
             JsonNode status = client.get("/v1/status");
             JsonNode watermark = status.path("watermark");
-            return watermark.isString()
-                    ? OptionalLong.of(Math.max(0, timeMs(status.required("now")) - timeMs(watermark)))
+            JsonNode now = status.path("now");
+            return watermark.isString() && now.isString()
+                    ? OptionalLong.of(Math.max(0, timeMs(now) - timeMs(watermark)))
                     : OptionalLong.empty();
         } catch (ApiException unavailable) {
             return OptionalLong.empty();

@@ -18,7 +18,8 @@ record EntriesNeverChange(Evidence evidence, Findings findings) {
 
     private record Bucket(Window window, LocalDate billingPeriod, String reason) {
         static Bucket of(Window window, LocalDate billingPeriod, String reason, Set<Window> mayNet) {
-            boolean netted = mayNet.contains(window) && Set.of("fraud", "reinstated").contains(reason);
+            boolean netted =
+                    mayNet.contains(window) && Set.of("fraud", "reinstated").contains(reason);
             return new Bucket(window, billingPeriod, netted ? "fraud or reinstated" : reason);
         }
     }
@@ -82,7 +83,8 @@ record EntriesNeverChange(Evidence evidence, Findings findings) {
         Set<Window> windows = new HashSet<>();
         for (Change change : evidence.recount.changes()) {
             if (change.delta().voided() > 0
-                    && !voidedClicks.add(List.of(change.window(), change.cause().item().clickId()))) {
+                    && !voidedClicks.add(
+                            List.of(change.window(), change.cause().item().clickId()))) {
                 windows.add(change.window());
             }
         }
