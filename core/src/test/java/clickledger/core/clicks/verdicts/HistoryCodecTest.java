@@ -32,6 +32,21 @@ class HistoryCodecTest implements VoidChanges {
         assertThat(history.told.getFirst().click()).isEqualTo(CLICK);
     }
 
+    /** That release stored the same bytes whether or not the click came before the retraction. */
+    @Test
+    void aVoidThatWaitedUnderVersion1IsExplainedByWhenItsClickCame() {
+        VerdictHistory history = HistoryCodec.decode(
+                bytes("80c8c3dbdc68000101760a010a00020022046661726d01610a2800010161012b"), STAMP_MS);
+        VerdictStory story = new VerdictStory(history.told, List.of());
+        Moment clicked = new Moment(41, STAMP_MS - 5);
+
+        assertThat(story.flips(CLICK.eventTimeMs(), clicked))
+                .containsExactly(
+                        new VerdictStory.Flip(true, clicked, 40),
+                        new VerdictStory.Flip(false, new Moment(43, STAMP_MS), 43));
+        assertThat(story.flips(CLICK.eventTimeMs(), new Moment(44, STAMP_MS))).isEmpty();
+    }
+
     @Test
     void aHistoryOfVersion2StaysReadable() {
         assertThat(HexFormat.of().formatHex(HistoryCodec.encode(history(), STAMP_MS)))
