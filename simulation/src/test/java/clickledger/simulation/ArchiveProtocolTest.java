@@ -62,6 +62,7 @@ class ArchiveProtocolTest {
     private final List<Integer> checkers = new ArrayList<>();
     private int wrongWrites;
     private byte[] digestToSpoil = {};
+    private boolean stopsAreExpected;
     private boolean eachWriteDiffers;
     private boolean memoryLasts;
     private int clicks;
@@ -209,6 +210,7 @@ class ArchiveProtocolTest {
         // Until the others serve, no copy succeeds, and the wrong file would be passed over without a check.
         world.group(SHARD).members().forEach(member -> inspector.await(SHARD, member, WHOLE, _ -> true));
         Node first = leader();
+        stopsAreExpected = true;
         wrongWrites = 1;
         fill(1);
 
@@ -219,6 +221,7 @@ class ArchiveProtocolTest {
 
     @Test
     void theLogIsKeptWhileEveryWriterIsWrong() {
+        stopsAreExpected = true;
         wrongWrites = Integer.MAX_VALUE;
         fill(1);
         scheduler.runFor(60_000);
@@ -237,6 +240,7 @@ class ArchiveProtocolTest {
         StoreAttempts segment = segmentOfClicks();
         ByteWriter logged = new ByteWriter(16);
         logged.writeSigned(EntryDigest.of(new AttemptRows(segment.rows())).sum());
+        stopsAreExpected = true;
         digestToSpoil = logged.toArray();
         inspector.ask(SHARD, segment);
 
@@ -333,10 +337,10 @@ class ArchiveProtocolTest {
         return replicas.open(spoiling, checkpoint);
     }
 
-    /** The simulation takes a replica that stops itself for a bug. Here it is expected. */
+    /** The simulation takes a replica that stops itself for a bug, unless a test expects it. */
     private ReplicaContext restartingOnStop(ReplicaContext context) {
         Loop loop = Interposer.wrap(Loop.class, context.loop(), "orStop", (work, orStop) -> {
-            if (!((CompletableFuture<?>) work).isCompletedExceptionally()) {
+            if (!stopsAreExpected || !((CompletableFuture<?>) work).isCompletedExceptionally()) {
                 return orStop.apply(work);
             }
             restarted.add(context.node());

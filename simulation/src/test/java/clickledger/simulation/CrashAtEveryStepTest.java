@@ -21,12 +21,15 @@ class CrashAtEveryStepTest {
     private static final int RESTART_MS = 300;
     private static final Pattern STEP = Pattern.compile(
             "writes|wrote|deletes|save|fetch|Segment|Recount|Sum|Adjust|ClosePeriod|control-0 (propose|applies)");
+    /** Not the disk's own steps, since a log deletes its segments all the time. */
+    private static final Pattern REPLICA_DELETES = Pattern.compile("-\\d+ deletes ");
 
     @Test
     void noCrashBreaksAnInvariant() {
         List<String> steps = run(new Crash(-1, false));
         assertThat(String.join("\n", steps))
-                .contains("saved a checkpoint", "deletes", ".parquet", "CopySegment", "answers Adjust", "ClosePeriod");
+                .contains("saved a checkpoint", ".parquet", "CopySegment", "answers Adjust", "ClosePeriod")
+                .containsPattern(REPLICA_DELETES);
         List<Crash> crashes = IntStream.range(0, 2 * steps.size())
                 .mapToObj(i -> new Crash(i / 2, i % 2 == 1))
                 .toList();
@@ -63,7 +66,7 @@ class CrashAtEveryStepTest {
         schedule.work(20, 2);
         // Files are deleted only after a merge, and that takes several checkpoints with verdicts.
         for (int round = 0;
-                round < 4 || (round < 12 && steps.stream().noneMatch(step -> step.contains("deletes")));
+                round < 4 || (round < 12 && steps.stream().noneMatch(REPLICA_DELETES.asPredicate()));
                 round++) {
             schedule.sendVerdicts(1);
             schedule.sendThenSkip(16, 1);

@@ -69,13 +69,19 @@ final class Writers {
         world.outside().callLeader(shard, request.apply(delivery), TIMEOUT_MS).whenComplete((stored, failure) -> {
             world.scheduler().trace(() -> delivery + " -> " + (failure == null ? stored.stampMs() : failure));
             if (failure == null) {
-                unanswered--;
+                List<T> early = new ArrayList<>();
                 for (int i = 0; i < delivery.size(); i++) {
                     if (stored.status(i) == ItemStatus.EARLY) {
                         certainlyNotStored.add(delivery.get(i));
+                        early.add(items.get(i));
                     } else {
                         confirmed.add(new Truth.Judged(delivery.get(i), stored.stampMs(), stored.status(i)));
                     }
+                }
+                if (early.isEmpty()) {
+                    unanswered--;
+                } else {
+                    world.scheduler().after(LONGEST_BACKOFF_MS, () -> deliver(shard, early, number, request));
                 }
                 return;
             }

@@ -42,7 +42,7 @@ class NodeClockTest {
         clocks.box(2).wallErrorMs = 2001;
         clocks.box(3).wallErrorMs = -2000;
         clocks.run(SECOND);
-        assertThat(clocks.box(1).nowMs()).isPresent();
+        assertThat(clocks.box(1).nowMs()).hasValue(clocks.trueMs);
         assertThat(clocks.box(2).nowMs()).isEmpty();
         assertThat(clocks.box(1).clock.trustedNowMs(List.of(1, 2, 3, 4, 5))).isEmpty();
 
@@ -50,6 +50,13 @@ class NodeClockTest {
             clocks.box(1).wallErrorMs = stepMs;
             assertThat(clocks.box(1).nowMs()).isEmpty();
         }
+    }
+
+    @Test
+    void aNodeThatHasHeardNobodyStampsNothing() {
+        clocks.box(1).stop();
+        clocks.box(1).start();
+        assertThat(clocks.box(1).nowMs()).isEmpty();
     }
 
     @Test

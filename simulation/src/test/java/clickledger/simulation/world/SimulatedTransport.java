@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import java.util.Optional;
 import clickledger.cluster.net.Hello;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.Request;
@@ -52,7 +53,8 @@ final class SimulatedTransport implements Transport {
         }
         return program.loop()
                 .blocking(() -> world.service().answer(self(), request))
-                .thenCompose(answer -> answer);
+                .thenCompose(answer -> answer)
+                .whenComplete((_, failure) -> Optional.ofNullable(failure).ifPresent(program::expect));
     }
 
     private Function<Request<?>, CompletableFuture<?>> deliveryTo(int node) {

@@ -116,6 +116,17 @@ class TokenCacheTest {
         assertCannotTell(Secrets.create());
     }
 
+    /** As at a founder's first start, or the first after an upgrade. */
+    @Test
+    void aNodeThatHasNeverHeardALeaderCallsNoTokenWrong() throws IOException {
+        restartInAMinority(token(null));
+
+        assertCannotTell(SECRET);
+        assertThat(cache.identify(FakeCluster.ADMIN).role()).isEqualTo(Role.OPERATOR);
+        assertThat(cache.identify("nonsense")).isNull();
+        assertCannotTell(Secrets.create());
+    }
+
     @Test
     void aRestartBesideAStaleReplicaBringsNoRevokedTokenBack() throws IOException {
         leaderHas(token(null), token(ACT), revokedAdmin(FakeCluster.ADMIN));
