@@ -111,7 +111,7 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
                 schedule(scheduler.random().nextInt(returnMs), () -> result.complete(value));
             } catch (Exception e) {
                 // A read of a log may lose a race with the deletion of its replica.
-                if (!(e instanceof UnreadableException)) {
+                if (!(e instanceof UnreadableException lost && lost.problem().equals("it is missing"))) {
                     program.expect(e);
                 }
                 if (Refusal.unwrap(e) instanceof DamagedFileException damage) {
