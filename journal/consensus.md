@@ -81,3 +81,42 @@ Three nodes on 10 cores, alternating with 0.2.0 on an otherwise idle machine. Th
 | CPU an attempt, µs | 4.25, 3.44, 4.01 | 4.01, 5.14, 4.05 |
 | A kill at 250,000/s: longest gap, ms | 497, 462, 461 | 416, 477, 404 |
 | p99 of those 12 s, ms | 406, 374, 365 | 316, 383, 304 |
+
+## Review of the host
+
+An independent reading of all that surrounds the core: the packages `group`, `host`, `log`, `identity`, `machine`, `migration`, `node` and `net`,
+and the changes to `members`, beside 0.2.0's host and log. It looked for what the simulation can't see: real threads, the real kernel, Netty
+and `Error`s. Each fault has a test that failed first.
+
+| fault | harm | test |
+|---|---|---|
+| Netty writes what an encoder made before it threw. After a failed allocation, the next frame's head took the orphaned payloads, and every checksum passed. 0.2.0 has it too | A follower stores other bytes than its leader | `FrameCodecTest.aFrameThatIsWrittenInPart…` |
+| One failed read deleted the checkpoint. 0.2.0 deleted it only for a wrong checksum | With a trimmed log and no other replica, the shard is lost. It now stays until it is replaced | `DiskFaultTest.aCheckpointThatIsUnreadable…` |
+| Damage was known by the words for EIO. Linux fails a direct read of a bad sector with ENODATA, and words follow the locale | The replica tries the same log for ever. Any failed read of an open file is now damage | `DiskFaultTest.aLogThatOpensButCannotBeRead…`, with EISDIR. ENODATA is from reading the kernel; no failing device was at hand |
+| Netty looked up a peer's name on the thread that connects, which now drives Raft | A slow name server stops all of a node's shards | `RouterTest.aSlowNameServer…` |
+| Only `RuntimeException`s were caught. The JVM exits for a full heap, but not when threads or direct memory run out | The core went on half changed, or a log or a keeper waited for ever | `ErrorTest`, `LocalMachineTest` (written with its fix) |
+| Each entry that had left memory cost an open and a direct read. 0.2.0 read runs | A replay or a catch-up goes at one entry a seek. 2,000 entries took 2,000 reads, and now take at most 20 | `PhysicalLogTest.entriesThatAreReadInOrder…` |
+| A start looked only for logs, so it missed the files of a half-deleted replica | They stayed for good | `ReplicationTest.aStartFinishesTheDeletion…` |
+
+Suspected and found sound: the hand-overs between the node's loop and a replica's (status before entries, proposals across a restart, read
+barriers), calls that come back into the core from a failing connection, scrubbing a segment while it is written or renamed, a failed sync,
+the order of a stop, and offsets past 2³¹. That is by reading alone.
+
+Left as they are:
+
+- A file that can never be *opened*, as with wrong permissions, counts as passing trouble. It ends each of the scrubber's passes over its shard
+  with a warning, and a part of a checkpoint keeps its replica from starting. 0.2.0 copied such a file again.
+- `Disk.exists` says no when the system can't tell.
+- A connection that dies silently on the data lane alone is left to TCP, as in 0.2.0.
+
+**The tests' changes since 0.2.0** were read for strictness. Five had lost some, and have it back:
+
+- `CrashAtEveryStepTest` took a log's deletions for a replica's.
+- `ArchiveProtocolTest` let a replica stop itself in every test.
+- The simulated writers dropped an early item, where they now send it until it is judged.
+- A simulated node's service, and any read of its logs, could fail unnoticed. Only a log file that is missing is excused now.
+- `NodeClockTest` lacked the exact stamp, and the node that has heard nobody.
+
+`TokenCacheTest` changed with the product: a node that has never heard a control leader answers 503 for a token that 0.2.0 took from any
+replica. A test now holds that. The simulation stops checking a node's checkpoints once its disk has been full, faltering or damaged, which are
+all new faults.

@@ -1,11 +1,11 @@
 package clickledger.simulation.world;
 
-import java.util.Optional;
 import clickledger.cluster.net.Hello;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.Request;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
