@@ -28,3 +28,7 @@ and other work ran on it throughout.
 |---|---|---|---|---|---|
 | no restarts | about 25 | 24 ms | 39 ms | 248 ms | exact |
 | upgrade | 38 to 67 | 28 ms | 165 ms | 491 ms | exact |
+| upgrade, right after the run with no restarts | 19 to 27 | 24 ms | 83 ms | 351 ms | exact |
+
+The target is a p99 under 100 ms. It was met once and missed once, on the overloaded machine. These are single runs at a tenth of the peak, so they
+need repeating on a quiet machine and at the full rate.

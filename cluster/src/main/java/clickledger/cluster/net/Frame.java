@@ -1,7 +1,6 @@
 package clickledger.cluster.net;
 
 import clickledger.core.io.FormatException;
-import clickledger.core.io.Tagged;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Refusal;
 import java.nio.ByteBuffer;
@@ -17,9 +16,6 @@ import java.util.List;
  */
 public record Frame(byte[] head, List<byte[]> payloads) {
     static final int MAX_BYTES = 128 << 20;
-
-    /** A message of any type as a component of another. */
-    record Nested(@Tagged Object message) {}
 
     public static Frame of(long callId, Object message) {
         List<byte[]> payloads = new ArrayList<>();

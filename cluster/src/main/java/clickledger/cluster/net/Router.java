@@ -2,6 +2,7 @@ package clickledger.cluster.net;
 
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.Format;
+import clickledger.core.io.Tagged;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -30,10 +31,7 @@ public final class Router implements Shards {
 
     /** A request for another node's replica. */
     @Format("net.to-replica")
-    record ToReplica(ShardId shard, Frame.Nested nested) implements Request<Object> {
-        Request<?> request() {
-            return (Request<?>) nested.message();
-        }
+    record ToReplica(ShardId shard, @Tagged Request<?> request) implements Request<Object> {
 
         @Override
         public Lane lane() {
@@ -73,7 +71,7 @@ public final class Router implements Shards {
         if (node == transport.self()) {
             return (CompletableFuture<R>) deadlines.bounded(handleHere(shard, request), node, timeoutMs);
         }
-        ToReplica message = new ToReplica(shard, new Frame.Nested(request));
+        ToReplica message = new ToReplica(shard, request);
         return (CompletableFuture<R>) transport.call(node, message, timeoutMs);
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Tagged;
 import clickledger.core.io.Wire;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
@@ -27,13 +28,13 @@ class FrameCodecTest {
     record Inner(List<byte[]> pieces, long[] numbers) {}
 
     @Format("test.outer")
-    record Outer(byte[] first, Frame.Nested inner, String last) {}
+    record Outer(byte[] first, @Tagged Object inner, String last) {}
 
     @Test
     void messagesArriveWholeHoweverTheBytesAreCut() {
         int[] lengths = {0, 1, 1_023, 1_024, (128 << 10) - 8, 128 << 10, 300_000};
         Inner inner = new Inner(IntStream.of(lengths).mapToObj(this::bytes).toList(), new long[] {1, -2});
-        Outer sent = new Outer(bytes(5_000), new Frame.Nested(inner), "end");
+        Outer sent = new Outer(bytes(5_000), inner, "end");
         byte[] stream = encode(Frame.of(7, sent), Frame.of(8, sent));
 
         for (int longestCut : new int[] {9, 5_000, stream.length}) {
@@ -52,7 +53,7 @@ class FrameCodecTest {
 
     @Test
     void noFlippedBitYieldsAMessage() {
-        Outer sent = new Outer(bytes(1_024), new Frame.Nested(new Hello(1, "c", 1, 2, 0, 0)), "end");
+        Outer sent = new Outer(bytes(1_024), new Hello(1, "c", 1, 2, 0, 0), "end");
         byte[] stream = encode(Frame.of(7, sent));
         for (int bit = 0; bit < 8 * stream.length; bit++) {
             byte[] damaged = stream.clone();
