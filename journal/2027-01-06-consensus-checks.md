@@ -242,3 +242,45 @@ members that disturb, pre-votes, the quorum check, reads on a new or deposed lea
 | Clients' sessions | Every request is safe to repeat by its click or verdict id |
 | Reads by lease, and on followers | Not built |
 | Sending a snapshot in pieces | The host copies files; the core only hears of a finished checkpoint |
+
+## A second reading
+
+The first reader had edited the core four times, so another developer read all of it again, against the thesis (from memory) and the rules for disks and voters. It found no fault.
+
+| edit | why it is sound |
+|---|---|
+| Late votes count | The candidacy is carried only from one round of pre-votes to the next. A new term, a leader's message or a checkpoint ends it, so the log and the voters are those that the votes were asked for. A member sounds only when synced, so its own vote is durable. `aLateVoteIsDroppedOnceTheCandidateHasStoodAgain` holds the edge |
+| No backoff | Refused pre-votes part candidates on slow disks, but not on a slow network, where only the random wait does. `twoSurvivorsElectALeaderOverAnyRoundTripThatALeaderCouldOutlast` shows that it is enough up to the quorum check's limit, past which no backoff would keep a leader. It bounds the time only loosely |
+| No pre-vote with unsynced writes | Such a member could not answer a vote yet either. It holds for any write, and the manual had said only votes |
+| No entries while a trimmed one is unanswered | The probe still goes out, and is answered with a match or leads to `Trimmed` |
+| Each round confirms reads | The leader counts its own round only where it votes, and a read needs a round that began after it |
+
+## The tests that went with Ratis
+
+A developer that wrote neither side compared each deleted case with today's tests. **New** marks those that had no equal, and were written then. All passed on the code as it was.
+
+| 0.2.0's case | today |
+|---|---|
+| `RaftChaosTest`: all apply the same entries, and no read is stale | `RaftSimulationTest` for the core, and `ConsensusSimulationTest` for the host and its logs. Both lose, repeat and delay messages, cut links, slow disks, restart members, pass the lead and change voters, and check one leader a term, one history, fresh reads and recovery. `RandomFaultTest` has the real threads, though with three members and no transfers; the core now runs on one thread |
+| `RaftGroupTest`: one disk stalls; two stall | **New**, under their old names in `RaftMemberTest`, for each choice of disks. `LateWritesTest` had them only for the bare core |
+| A proposal is never copied | **New**, in `RaftMemberTest` |
+| A change whose newcomer is gone is given up | **New**: `aNewcomerThatIsGoneNeverVotesAndIsGivenUpUnderLoad`. A change now begins only after catching up, and `aChangeThatWaitsForALostNewcomerDoesNotBlockTheNext` has a later loss |
+| `RaftInboxTest`: an entry is acknowledged while its term lasts | `aFollowerAcknowledgesEachEntryOnlyOnceItIsDurable`, `aVoteIsRefusedToALogThatFellBehindAfterThePreVote` |
+| A vote can't overtake an append | `aVoteCannotOvertakeAnEntryThatIsStillBeingWritten` |
+| An append of an ended term is refused | `aDeposedLeadersAppendChangesNothingAndItsHeartbeatEndsIt` |
+| It logs nothing in a term in which it did not stand | `votesThatArriveLateWinNoLaterTerm`, `aLeaderThatHasSteppedDownRefusesEverything`. Only a `Leader` can append its own entries |
+| A repeated append keeps a later change | `aLateRepeatOfAnEarlierAppendKeepsTheChangeBehindIt` |
+| A change that replaces an entry takes effect | `aChangeThatOverwritesATailIsKept` |
+| A newcomer votes before it hears of its admission | `aVoterThatDoesNotKnowThatItIsOneVotes` |
+| It votes once a term for a stranger with a later log | `aMemberThatMissedAChangeVotesForAStranger`, `aVoteOutlastsARestart`, `aVoteIsGivenOnlyOnceItIsDurable`. Strangers have no rule of their own now, so one with an equal log gets the vote too |
+| `DiskLogTest`: it holds what a list would | **New**, under its old name in `PhysicalLogTest`. `LogCrashTest` has only small entries, and reads none while the log runs |
+| The mark follows down as well as up | It no longer applies: a mark counts records, and never falls. `noPowerCutDuringPipelinedTruncationsCostsAnIntactDiskItsVote` holds what it was for |
+| A rotten entry is never returned | `theScrubberAndAReaderBothFailALogThatRotsWhileItRuns` |
+| An unwritten entry is never reported as synced | **New**, under its old name in `PhysicalLogTest` |
+| `SegmentScanTest`: it reads up to the zeros | `aRealDiskKeepsTheLargestEntryAndRecoveryKeepsNoPayload`; for Ratis's files, `eachReplicaKeepsItsIncarnationVoteAndEntriesAndItsPeersVouchForIt` |
+| It writes the same bytes | `theBytesAreThoseOfTheGoldenFile`. Nothing writes Ratis's format |
+| A write that stopped anywhere is no damage | `everyCutOfTheLastSegmentIsAnUnfinishedWriteThatMissesTheMark`, and **new** `aSectorThatNeverReachedTheDiskIsAnUnfinishedWrite`. For Ratis's files, **new** in `OldSegmentTest` |
+| A flipped bit is no unfinished write | `everyFlippedBitIsDamageAndNeverAnUnfinishedWrite`. For Ratis's files, **new** in `OldSegmentTest` |
+| `FragmentsTest`: an abandoned proposal leaves no trace | Entries are no longer split, but the migration joins 0.2.0's: **new**, in `OldProposalTest` |
+| `VettingTest`: a late answer still stops an old disk | `aPeersObjectionOutlivesItsReachAndTheIntactDiskMayStillReturn`, `aRestoredMachineThatRunsOnToTheSameCountIsStillFoundOut` |
+| A sound disk is cleared by a node's first answer | `vouchingTakesARoundTripAfterAStartAndLittleMoreAfterAReconnection`. That no message passes either way before it is **new**: `aMemberNeitherHearsNorTellsANodeThatHasNotVouchedForItsLog` |

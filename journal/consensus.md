@@ -1,6 +1,6 @@
 # A Raft core of our own
 
-2027-01-06. It replaces [Ratis](replication-library.md). [Its checks](consensus-checks.md), [the log](raft-log.md) and
+2027-01-06. It replaces [Ratis](replication-library.md). [Its checks](2027-01-06-consensus-checks.md), [the log](raft-log.md) and
 [disk identity](disk-identity.md) have pages of their own.
 
 ## The problem
@@ -37,6 +37,7 @@ not the evidence for the core that ships: it also has scripted counter-examples,
 | A lost append is found by an empty one | Sending again on a timeout | A slow disk or a follower that holds appends back gets no second copy of 32 MiB |
 | An acknowledgement names the entry's term | The index alone | A follower may have taken a checkpoint that a later term committed, and a deposed leader must not count that as its own entry |
 | Followers stand in turn, and at random only after a failed election | Always at random | It is what made 0.2.0's failover 0.4 s rather than 0.7 |
+| A candidate counts votes until its term ends, and a member with unsynced writes refuses pre-votes | A wait that doubles while terms pass with no leader | The doubling still left stalls on slow disks, and [with these two rules](2027-01-06-consensus-checks.md#what-was-found) no schedule needed it |
 
 ## Choices in the host
 

@@ -11,6 +11,7 @@ import clickledger.raft.rig.Letter;
 import clickledger.raft.rig.Machine;
 import clickledger.raft.rig.Story;
 import clickledger.raft.rig.Text;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -304,6 +305,52 @@ class ElectionTest {
 
         assertThat(a.leads()).isTrue();
         assertThat(a.raft().term()).isEqualTo(1);
+    }
+
+    @Test
+    void aLateVoteIsDroppedOnceTheCandidateHasStoodAgain() {
+        story.timeOut(a);
+        story.roundTrip(a, b);
+        a.sync();
+        story.deliver(a, b);
+        b.sync();
+        List<Letter> vote = story.intercept(b, a);
+        story.timeOut(a);
+        story.roundTrip(a, b);
+        story.timeOut(a);
+        assertThat(a.raft().term()).isEqualTo(2);
+
+        story.deliver(vote);
+
+        assertThat(a.leads()).isFalse();
+    }
+
+    /** Nothing backs off, so only the random wait parts two survivors whose letters cross. */
+    @Test
+    void twoSurvivorsElectALeaderOverAnyRoundTripThatALeaderCouldOutlast() {
+        for (int delay = 1; 2 * delay < Story.QUORUM_TICKS; delay++) {
+            Story slow = new Story(3);
+            Machine one = slow.founder(1);
+            Machine two = slow.founder(2);
+            List<List<Letter>> sent = new ArrayList<>();
+            for (int tick = 0; tick < 200 * ELECTION_TICKS; tick++) {
+                if (tick >= delay) {
+                    slow.deliver(sent.get(tick - delay));
+                }
+                for (Machine member : List.of(one, two)) {
+                    member.sync();
+                    member.tick();
+                    member.tell(Leader::heartbeat);
+                }
+                sent.add(new ArrayList<>(slow.intercept(one, two)));
+                sent.getLast().addAll(slow.intercept(two, one));
+                slow.loseAllMail();
+            }
+
+            assertThat(List.of(one, two))
+                    .as("letters that take %d ticks", delay)
+                    .anyMatch(it -> it.leads() && it.raft().leader().isReady());
+        }
     }
 
     @Test

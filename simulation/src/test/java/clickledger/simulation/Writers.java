@@ -8,13 +8,16 @@ import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +38,7 @@ final class Writers {
     final List<Object> certainlyNotStored = new ArrayList<>();
 
     private final World world;
+    private final Map<ShardId, Long> lastStampsMs = new HashMap<>();
     private int unanswered;
 
     Writers(World world) {
@@ -66,15 +70,18 @@ final class Writers {
             delivery.add(number.apply(item));
             sent.add(delivery.getLast());
         }
+        long knownStampMs = lastStampsMs.getOrDefault(shard, 0L);
         world.outside().callLeader(shard, request.apply(delivery), TIMEOUT_MS).whenComplete((stored, failure) -> {
             world.scheduler().trace(() -> delivery + " -> " + (failure == null ? stored.stampMs() : failure));
             if (failure == null) {
                 List<T> early = new ArrayList<>();
                 for (int i = 0; i < delivery.size(); i++) {
                     if (stored.status(i) == ItemStatus.EARLY) {
+                        checkEarly(delivery.get(i), Math.min(knownStampMs, stored.stampMs()));
                         certainlyNotStored.add(delivery.get(i));
                         early.add(items.get(i));
                     } else {
+                        lastStampsMs.merge(shard, stored.stampMs(), Math::max);
                         confirmed.add(new Truth.Judged(delivery.get(i), stored.stampMs(), stored.status(i)));
                     }
                 }
@@ -91,6 +98,15 @@ final class Writers {
             int backoffMs = world.scheduler().random().nextInt(LONGEST_BACKOFF_MS);
             world.scheduler().after(backoffMs, () -> deliver(shard, items, number, request));
         });
+    }
+
+    /** No archived row shows whether this answer was right, so it is judged by a stamp that the shard had reached. */
+    private void checkEarly(Object item, long stampMs) {
+        world.scheduler()
+                .check(
+                        item instanceof Attempt attempt && attempt.eventTimeMs() > stampMs + ClickRules.MAX_AHEAD_MS,
+                        Invariant.COUNTED_EXACTLY_ONCE,
+                        () -> item + " was put off as early, though its shard had reached " + stampMs);
     }
 
     private Attempt numbered(Attempt of) {

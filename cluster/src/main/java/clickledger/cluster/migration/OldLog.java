@@ -13,9 +13,7 @@ import clickledger.raft.Base;
 import clickledger.raft.Entry;
 import clickledger.raft.MemberId;
 import clickledger.raft.Write;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,8 +155,7 @@ final class OldLog {
     private final class Translation implements LogFolder.EntrySource {
         private final Queue<OldSegment> unread = new ArrayDeque<>(segments);
         private final Queue<OldEntry> entries = new ArrayDeque<>();
-        private final ByteArrayOutputStream proposal = new ByteArrayOutputStream();
-        private int fragments;
+        private final OldProposal proposal = new OldProposal();
 
         @Override
         public Entry next() throws IOException {
@@ -178,17 +175,11 @@ final class OldLog {
 
         private byte[] payloadOf(OldEntry entry) throws IOException {
             OldEntry.Fragment fragment = entry.fragment();
-            if (fragment.number() == 0) {
-                proposal.reset();
-                fragments = 0;
-            }
-            if (fragment.number() != fragments++) {
+            if (!proposal.add(fragment)) {
                 throw new UnreadableException(
                         disk.describe(folder), "entry " + entry.index() + " is a fragment out of its order");
             }
-            ByteBuffer bytes = fragment.bytes();
-            proposal.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
-            return fragment.last() ? Migration.entry(shard, proposal.toByteArray()) : new byte[0];
+            return fragment.last() ? Migration.entry(shard, proposal.bytes()) : new byte[0];
         }
     }
 }

@@ -34,6 +34,8 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PhysicalLogTest {
     private static final int SEGMENT_BYTES = 2500;
@@ -82,6 +84,89 @@ class PhysicalLogTest {
         assertThat(second.stored.entries()).allMatch(entry -> payloadOf(entry).cached() == null);
         assertThat(real.list("log")).containsExactly("log_1", "log_2", "log_inprogress_3", "raft-meta");
         first.close();
+    }
+
+    /** With full-size segments, and with reads of released entries between the writes. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void holdsWhatAListWouldThroughTruncationsTrimsAndRestarts(long seed, @TempDir Path root) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Disk real = new LocalDisk(root);
+        TestLog log = new TestLog(real, Base.EMPTY, ++runs, LogFolder.SEGMENT_BYTES);
+        List<String> model = new ArrayList<>();
+        List<Entry> held = new ArrayList<>();
+        long term = 1;
+        for (int step = 1; step <= 400; step++) {
+            int first = model.size() - held.size();
+            int place = random.nextInt(held.size() + 1);
+            int action = step == 400 ? 4 : place == held.size() ? -1 : random.nextInt(16);
+            switch (action) {
+                case 1 ->
+                    held.subList(0, place + 1).forEach(entry -> payloadOf(entry).release());
+                case 2 -> {
+                    log.store();
+                    long index = log.log.trimPoint(first + place).orElse(-1);
+                    if (index >= 0) {
+                        log.log.trim(
+                                new Base(index, held.get((int) index - first).term(), VOTERS));
+                        held.subList(0, (int) index - first + 1).clear();
+                        log.loop.runFor(10);
+                    }
+                }
+                case 3, 4 -> {
+                    log.store();
+                    if (action == 4) {
+                        log.close();
+                        assertThat(log.failure).isNull();
+                        log = new TestLog(real, Base.EMPTY, ++runs, LogFolder.SEGMENT_BYTES);
+                        held = new ArrayList<>(log.stored.entries());
+                    }
+                    assertThat(held.stream().map(TestLog::describe)).isEqualTo(model.subList(first, model.size()));
+                }
+                default -> {
+                    if (action == 0) {
+                        held.subList(Math.max(place, held.size() - 30), held.size())
+                                .clear();
+                        model.subList(first + held.size(), model.size()).clear();
+                        term++;
+                    }
+                    held.add(command(term, 10 + random.nextInt(random.nextInt(8) == 0 ? 3 << 20 : 9000)));
+                    model.add(describe(held.getLast()));
+                    log.write(new Write.Entries(model.size() - 1, List.of(held.getLast())));
+                }
+            }
+        }
+        log.close();
+        assertThat(log.stored.base().index()).isPositive();
+    }
+
+    @Test
+    void anEntryThatCannotBeWrittenIsNeverReportedAsSynced() throws IOException {
+        TestLog log = open();
+        Mark before = log.mark;
+        disk.setFull(true);
+
+        log.append(0, command(1, 100));
+        log.close();
+
+        assertThat(log.failure).isInstanceOf(IOException.class);
+        assertThat(log.synced).isZero();
+        assertThat(log.mark).isEqualTo(before);
+    }
+
+    @Test
+    void aSectorThatNeverReachedTheDiskIsAnUnfinishedWrite() throws IOException {
+        open().append(0, command(1, 40), command(1, 2000));
+        SimulatedDisk whole = disk.copy();
+        byte[] written = disk.peek("log/log_inprogress_1");
+        for (int from = Disk.SECTOR_BYTES; from < 2040; from += Disk.SECTOR_BYTES) {
+            byte[] holed = written.clone();
+            Arrays.fill(holed, from, from + Disk.SECTOR_BYTES, (byte) 0);
+            disk.putBack(whole);
+            disk.replace("log/log_inprogress_1", holed);
+
+            assertThat(open().stored.entries()).as("a hole at %d", from).hasSize(1);
+        }
     }
 
     @Test

@@ -46,7 +46,8 @@ record ExplanationChecks(LoneShard shard, CountingModel model, long nowMs) {
             Publish.SourceRange range =
                     new Publish.SourceRange(fromPosition, batch.endPosition(), fromMs, batch.throughMs());
             for (Map.Entry<LedgerEntry, Amounts> sum : entriesOf(batch).entrySet()) {
-                if (fromMs >= nowMs - IdIndex.HISTORY_MS) {
+                if (fromMs >= nowMs - IdIndex.HISTORY_MS
+                        || isInReach(sum.getKey().windowStartMs())) {
                     List<Change> causes = causes(shard, sum.getKey(), range, 2);
                     assertThat(causes.stream().map(Change::delta).reduce(Amounts.ZERO, Amounts::plus))
                             .as("%s", sum.getKey())

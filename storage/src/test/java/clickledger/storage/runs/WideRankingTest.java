@@ -113,6 +113,21 @@ class WideRankingTest {
         check(MINUTES - 1, MINUTES, PUBLISHES);
     }
 
+    /** A ranking is found to be large on a query thread, so with none free the limit is that of all a token's reads. */
+    @Test
+    void aFloodIsRefusedWhileNoQueryRunsAndAnotherTokenIsNot() {
+        shard.loop().holdQueries(true);
+        List<CompletableFuture<?>> flood = askForRanges(-MINUTES / 2, MINUTES);
+        CompletableFuture<?> other =
+                shard.replica().handle(new Query<>("other", new ReadTopAds(18, TimeRange.ALL, null, Page.first(1))));
+        shard.loop().run(0);
+        assertThat(Refusal.of(flood.getLast().exceptionNow()).code()).isEqualTo(Refusal.Code.OVERLOADED);
+
+        shard.loop().holdQueries(false);
+        assertThat(((TopAds) shard.await(other)).ads()).isEmpty();
+        assertThat(flood).allMatch(CompletableFuture::isDone);
+    }
+
     @Test
     void aSlowRankingGoesOnOnlyWhileSomeoneAsks() {
         ReadTopAds read = new ReadTopAds(17, TimeRange.ALL, null, Page.first(1));
