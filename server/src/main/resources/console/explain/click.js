@@ -32,7 +32,9 @@ export function clickPage({ query: { id, event_time: eventTime }, signal }) {
         "Not found",
         empty("No attempt or verdict has this id. A click that is over a day old is found only with its event time."),
       );
-    const click = story.attempts.find(({ status, event_time }) => status === "accepted" && event_time === story.event_time);
+    const click = story.attempts.find(
+      ({ status, event_time }) => status === "accepted" && event_time === story.event_time,
+    );
     return [
       clickCard(story, click),
       click && card("From the click to its invoice", chain(query, signal)),
