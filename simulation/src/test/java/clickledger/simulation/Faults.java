@@ -39,6 +39,8 @@ final class Faults {
     private final SplittableRandom random;
     private final List<Runnable> mix = new ArrayList<>();
     private DiskFaults disks;
+    private boolean moving;
+    private int lastSkew;
     private boolean skewed;
     private boolean healed;
 
@@ -65,7 +67,7 @@ final class Faults {
                 this::slowDisk,
                 this::stepOfABackup);
         all.stream().filter(_ -> scheduler.chance(0.6)).forEach(mix::add);
-        boolean moving = world.nodes().size() > 3 && scheduler.chance(0.6);
+        moving = world.nodes().size() > 3 && scheduler.chance(0.6);
         if (moving) {
             mix.add(this::moveReplicas);
         }
@@ -94,6 +96,8 @@ final class Faults {
 
     /** Waits until every replica is where the roster wants it, and serves from a sound disk. */
     void awaitRecovery() {
+        // A change that was asked for may yet be committed, and be told to the nodes.
+        scheduler.runFor(moving ? 3000 : 0);
         scheduler.runUntil(world.network()::holdsNothingBack, Inspector.PATIENCE_MS);
         long deadlineMs = scheduler.nowMs() + Inspector.PATIENCE_MS;
         while (!disks.isOver()
@@ -193,7 +197,9 @@ final class Faults {
     private void skewClock() {
         if (!skewed) {
             skewed = true;
-            forAWhile(node -> node.skewClock(SKEWS_MS[random.nextInt(SKEWS_MS.length)]), node -> {
+            // The last one may still be remembered by the others, so this one differs from it.
+            lastSkew = (lastSkew + 1 + random.nextInt(SKEWS_MS.length - 1)) % SKEWS_MS.length;
+            forAWhile(node -> node.skewClock(SKEWS_MS[lastSkew]), node -> {
                 node.skewClock(0);
                 skewed = false;
             });

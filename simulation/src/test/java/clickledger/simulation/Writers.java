@@ -77,8 +77,9 @@ final class Writers {
                 List<T> early = new ArrayList<>();
                 for (int i = 0; i < delivery.size(); i++) {
                     if (stored.status(i) == ItemStatus.EARLY) {
+
+                        // An earlier try, whose answer was lost, may have stored it.
                         checkEarly(delivery.get(i), Math.min(knownStampMs, stored.stampMs()));
-                        certainlyNotStored.add(delivery.get(i));
                         early.add(items.get(i));
                     } else {
                         lastStampsMs.merge(shard, stored.stampMs(), Math::max);

@@ -53,8 +53,11 @@ final class Recovery {
     private final ShardFolder folder;
     private final Set<String> suspects;
 
-    /** The files that an unfinished copy need not read or fetch again. */
+    /** The files that were found or fetched since its own checkpoint was last checked. */
     private final Map<String, FileRef> present = new HashMap<>();
+
+    /** The files that an unfinished copy need not read or fetch again. */
+    private final Map<String, FileRef> copied = new HashMap<>();
 
     private long distrustedUntilMs;
 
@@ -72,6 +75,7 @@ final class Recovery {
         Attempt attempt = new Attempt(member, factory, store, pace);
         return load().thenCompose(attempt::run).thenApply(done -> {
             present.clear();
+            copied.clear();
             return done;
         });
     }
@@ -97,6 +101,9 @@ final class Recovery {
 
         /** What the last walk could neither find nor fetch. */
         private final List<FileRef> lost = new ArrayList<>();
+
+        /** Whether its own checkpoint names files that are lost. Another replica may have other bytes under their names. */
+        private boolean ownIsBroken;
 
         /** Old parts of its own checkpoint. They and their files are left to the scrubber, so that age costs a start nothing. */
         private Set<FileRef> skipped = Set.of();
@@ -129,6 +136,7 @@ final class Recovery {
 
         /** With no cure for lost files in reach it starts anyway: every read is checked, so it serves what it can and no more. */
         private CompletableFuture<Boolean> needsCopy(long ownIndex) {
+            ownIsBroken = !lost.isEmpty();
             long minIndex = member.neededCheckpointIndex();
             return ownIndex < minIndex || lost.isEmpty()
                     ? CompletableFuture.completedFuture(ownIndex < minIndex)
@@ -209,11 +217,10 @@ final class Recovery {
                 }
                 FileCopier.Offer offer = newest.get();
                 long startMs = loop.elapsedMs();
-                return loop.blocking(this::beginCopy)
-                        .thenCompose(_ -> walk(
+                return walk(
                                 offer.checkpoint().files(),
-                                file -> file.equals(present.get(file.name())),
-                                file -> copier.copyFromAny(file, offer.node())))
+                                file -> file.equals(present.get(file.name())) || file.equals(copied.get(file.name())),
+                                file -> copy(file, offer.node()))
                         .thenCompose(_ -> {
                             boolean fresh = loop.elapsedMs() - startMs < FRESH_COPY_MS || round > MAX_COPY_ROUNDS / 2;
                             return lost.isEmpty() && fresh ? install(offer) : copyCheckpoint(round + 1);
@@ -221,9 +228,22 @@ final class Recovery {
             });
         }
 
-        private Done beginCopy() throws IOException {
-            folder.beginCopy();
-            return Done.DONE;
+        /** Its own checkpoint stays good for as long as it can, since the source may be lost before the copy is whole. */
+        private CompletableFuture<Boolean> copy(FileRef file, int node) {
+            copied.remove(file.name());
+            return loop.blocking(() -> {
+                        if (ownIsBroken || folder.disk().exists(folder.pathOf(file.name()))) {
+                            folder.beginCopy();
+                        }
+                        return Done.DONE;
+                    })
+                    .thenCompose(_ -> copier.copyFromAny(file, node))
+                    .thenApply(done -> {
+                        if (done) {
+                            copied.put(file.name(), file);
+                        }
+                        return done;
+                    });
         }
 
         private CompletableFuture<Done> install(FileCopier.Offer offer) {

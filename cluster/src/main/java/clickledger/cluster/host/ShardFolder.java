@@ -97,7 +97,9 @@ final class ShardFolder {
     /** From now until the next checkpoint, a file may hold another replica's bytes under a name that ours uses. */
     synchronized void beginCopy() throws IOException {
         checkpoint = null;
-        disk.replace(shard + "/copying", new byte[0]);
+        if (!isCopying()) {
+            disk.replace(shard + "/copying", new byte[0]);
+        }
     }
 
     boolean isCopying() {

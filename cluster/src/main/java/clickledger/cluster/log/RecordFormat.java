@@ -51,13 +51,15 @@ final class RecordFormat {
     private static final byte LAST_BYTE = (byte) 0xA5;
     private static final byte[] NO_PAYLOAD = {};
 
-    private static final byte START = 1;
-    private static final byte BALLOT = 2;
-    private static final byte COMMAND = 3;
-    private static final byte CHANGE = 4;
-    private static final byte TRUNCATION = 5;
-    private static final byte RESET = 6;
-    private static final byte TRIM = 7;
+    // Each has several bits set, so a record whose first byte a power cut has lost is never taken for one with a
+    // flipped bit.
+    private static final byte START = 0x31;
+    private static final byte BALLOT = 0x32;
+    private static final byte COMMAND = 0x33;
+    private static final byte CHANGE = 0x34;
+    private static final byte TRUNCATION = 0x35;
+    private static final byte RESET = 0x36;
+    private static final byte TRIM = 0x37;
 
     /** A record in three parts, so that a payload is never copied. */
     record Encoded(byte[] head, byte[] payload, byte[] tail) {

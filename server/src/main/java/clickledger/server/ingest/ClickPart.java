@@ -66,7 +66,8 @@ final class ClickPart extends Part {
                 }
                 results.add(ItemResult.untimely(indexOf(item), row.eventTimeMs(), stored.stampMs()));
             } else if (status == ItemStatus.EARLY) {
-                results.add(ItemResult.retry(indexOf(item), new Refusal(Refusal.Code.UNAVAILABLE, Stored.WHY_EARLY)));
+                // An earlier try, whose answer was lost, may have stored it.
+                results.add(ItemResult.retry(indexOf(item), new Refusal(Refusal.Code.UNKNOWN, Stored.WHY_EARLY)));
             } else if (status != ItemStatus.ACCEPTED) {
                 results.add(ItemResult.stored(indexOf(item), status));
             }
