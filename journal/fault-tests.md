@@ -169,6 +169,48 @@ new clicks wait behind those reads. Only the last run shared them among the core
 machines also had room to cache all 12 GB of files, so we can't say which of the two helped more. The emptied nodes of the first two runs copied only 40
 to 60 MB/s. We did not establish why, but in such rebuilds the shards tend to copy from the same node.
 
+## After consensus was replaced
+
+2027-01-06. Consensus, the log, disk identity, cluster time and the verdict rules were all new. Someone who wrote none of them went through
+[the promises](../docs/promises.md) to see what the recorded histories no longer covered.
+
+| not covered | added |
+|---|---|
+| The second version of the verdict rules: every void had its click's exact time or none | Voids that are a second off, at the horizon's border or past it; that name the right or a wrong advertiser; or that change an earlier void. The checks' own recount says which must be rejected |
+| Separate entries for a window's voids and reinstatements: only their sum was checked | Each is held to the recount |
+| A leap of all clocks under `STAMP_IS_TRUE` | A fault of the runs on separate machines. No build records one; see below |
+| Two of the six planted bugs no longer fired, because reads now come wrapped with their caller | They are unwrapped. `ChecksCatchBugsTest` had rightly failed |
+
+The runs on separate machines had 4 cores a node, TLS, no primed JVMs, `log.keep=64m`, 250,000 attempts/s offered, and a cut under load.
+
+| run | build | nodes | seconds | faults | rows archived | recorded items confirmed | violations |
+|---|---|---|---|---|---|---|---|
+| 1 | `8623c56` | 5 | 240 | 18 drawn at random, then all nodes lost power | 59.3 million | 898,000 | One window, by a check that was wrong |
+| 2 | `8623c56` | 3 | 130 | 7 by a list: two nodes lose power, one with a slow disk, and return while the third is cut off; all clocks leap three days; all nodes lose power twice in 9 s; a node loses power while it is rebuilt | 3.4 million | 439,000 | none |
+
+- **The check that was wrong** was the new one for separate entries. A window's only click was voided, reinstated and voided again within
+  100 ms. Separate entries would have taken the total below zero, so the ledger [netted them](ledger-checks.md#voids-and-retractions-in-one-window), as
+  the manual allows. The check now sums the two only in windows where a click turned void twice. That is still stricter than before, as a second person
+  confirmed. Run 1 broke no other rule.
+- **Run 2 had its load for only about 20 s.** The generator ended on a status that had a watermark and no time, which is documented
+  for an outage. It is mended. The recorder went on to the end.
+- **A leap of all clocks can't be recorded on one machine.** A scenario that put all three 25 h ahead broke five rules, and was dropped. The rig's cluster is
+  `local`, where any click pulls the time forward, and the recorder sends clicks from 24 h ahead. So the time leapt a day, as [documented](../docs/time.md),
+  and later clicks fell past the last period that the checks read. `ClockLeapTest` has the leap, without a history.
+- **A power cut on these machines keeps direct writes**, and tears no block. So it tests the marks, checkpoints and archive files, and the log's
+  recovery, but not that the log flushes the disk's cache. Only the simulated disk tests that.
+
+| fault | longest gap in confirmations |
+|---|---|
+| One or two nodes lose power; one is paused, emptied or cut off one way, or has a slow disk | 0.9 s |
+| Two nodes are cut off | **2.7 s** in one of three cases; the aim is 2 s |
+| All clocks leap | **2.4 s**. We did not look into it; the leaps were not quite simultaneous |
+| All nodes lose power | 8 s with little load. **19.6 s** at full load, of which starting the JVMs took 6 to 9 s; 0.2.0 took 9 to 13 s |
+
+On one machine, three nodes of 0.2.0 were killed under 30,000 attempts/s, after a seal, and started on the new build. All 140,140 clicks that a recording
+sender had seen confirmed were there. The generator's totals were exact for 40,001 advertisers; entries, invoices and the seal were unchanged; the exports
+of both releases verified; and a file and a rule that 0.2.0 had voided could be retracted. 0.2.0 then refused the folders.
+
 ## Not covered
 
 - Anything past three days of cluster time: the 60-day limits and cold storage are left to the simulation and their own tests.
