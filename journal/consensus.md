@@ -66,11 +66,28 @@ question of speed, and is left to that work.
 | A machine that was rolled back with its marks, by less than a second, passed as sound | An existing fault test. Ratis's leader had noticed by chance | Product. Peers heard marks once a second; now each Raft message carries one |
 | A late application from an incarnation that had gone was swapped in for the live one. The group was a voter short for some seconds | About 30 of 84,000 schedules never recovered, once a second disk was lost in those seconds | Product. No voter that answers is swapped out now |
 | A node that heard nobody slewed the cluster time toward its own wrong wall clock, and the others followed it later | 1 of 200 restores | Product |
+| A replica with a damaged file that the others had merged away restarted for ever | 8 of 58,000 | Product, and 0.2.0's too. It couldn't read their newest parts to see that their checkpoint was the cure; now it fetches those first |
+| Two replicas had each begun to copy a checkpoint when its source lost its disk. Their logs were whole, but the shard never served again | 13 of about 900,000 | Product, and 0.2.0's too. Beginning a copy gave up the replica's own checkpoint. Now that happens only when a file of it is about to be replaced |
+| After a power cut an intact log was taken for damaged | 6 of about 1.1 million | Product. A torn record had lost only its first byte, whose one set bit looked like a flipped one. Kinds of record now have several bits set |
+| A click was answered "certainly not stored" for being ahead of the cluster time, though an earlier try had stored it | 2 of 200,000 | Product. The answer is now "may be stored" |
 | A committed entry was lost: two nodes lost power, and one came back on a copy of its disk from half a second before | 1 of 2,000 | Neither. The power cut took both copies of the mark back, which is the case that [no scheme helps](../docs/internals/disks.md). The simulation now keeps a mark when it puts an old disk back |
 | A machine replaced before the founding had ended kept the cluster from ever being founded | 2 of 1,000 | Neither. It had never served, and the log says to create it anew |
 
 I expected the first runs against real sockets to fail widely. 68 of the module's 70 tests passed at once, and so did the fault tests on real
 processes. I had also guessed that leaving Ratis would save CPU by itself. It saves none that shows: the entries are few and large, as before.
+
+## Long runs
+
+Separate machines ran these, 640 cores for ten minutes in the last row. Each row is on the code that the failures of the row before had changed.
+
+| schedules of the consensus and identity layer | of the whole system | failed |
+|---|---|---|
+| 47,892 | 35,934 | 62 |
+| 85,278 | 57,748 | 60, of which 49 by a new invariant that took a half-deleted log for an intact one |
+| about 900,000, stopped early | about 200,000 | 24 |
+| **1,000,060**, with 401 million confirmed writes | **200,160**, with 47 million confirmed items | **none** |
+
+None of these failures was a lost entry or a stale read. The rarest two would not have shown in 30,000 schedules.
 
 ## Speed and failover
 
