@@ -32,6 +32,9 @@ final class DiskFaults {
     /** What is to be undone before the node is started for the last time. */
     private final List<Runnable> undoings = new ArrayList<>();
 
+    /** Whether the harm under way is one that only the other nodes' marks can reveal, so that those must last. */
+    private boolean needsWitnesses;
+
     private boolean healed;
 
     /** If replicas move too, there is less room for lost disks. */
@@ -49,6 +52,7 @@ final class DiskFaults {
                 this::replaceMachine,
                 this::replaceMachineThatLivesOn,
                 this::putBackOldCopy,
+                this::putBackOldMachine,
                 this::mountLate,
                 this::mountAllLate,
                 this::flipBit,
@@ -68,6 +72,7 @@ final class DiskFaults {
                 .removeIf(harmed -> harmed.getKey().ready()
                         && world.groups().stream().allMatch(group -> group.countsOnlyOnPresent(harmed.getKey()))
                         && harmed.getValue().getAsBoolean());
+        needsWitnesses &= !unsound.isEmpty();
         return unsound.isEmpty();
     }
 
@@ -123,7 +128,25 @@ final class DiskFaults {
             SimulatedDisk old = node.dataDisk().copy();
             soon.accept(() -> {
                 if (node.ready()) {
-                    harm(node, () -> node.mount(old, node.configDisk().copy()));
+                    harm(node, () -> node.promises().putBackDisk(old));
+                }
+            });
+        }
+    }
+
+    /** Its marks go back too. Once replicas move or machines are replaced, it could meet a node that knows nothing of it. */
+    private void putBackOldMachine(Node node) {
+        if (!moving && node.ready() && !unsound.containsKey(node)) {
+            SimulatedDisk oldData = node.dataDisk().copy();
+            SimulatedDisk oldConfig = node.configDisk().copy();
+            soon.accept(() -> {
+                if (!healed
+                        && isOver()
+                        && world.nodes().stream().allMatch(any -> any.ready() && any.generation() == 0)
+                        && node.promises().putBackMachine(oldData, oldConfig)) {
+                    needsWitnesses = true;
+                    unsound.put(node, () -> !node.promises().runsOutdatedLog());
+                    soon.accept(node::start);
                 }
             });
         }
@@ -220,7 +243,7 @@ final class DiskFaults {
     }
 
     private boolean mayHarm(Node node) {
-        return !healed && (isOver() || (unsound.size() < maxUnsound && !unsound.containsKey(node)));
+        return !healed && (isOver() || (!needsWitnesses && unsound.size() < maxUnsound && !unsound.containsKey(node)));
     }
 
     private void later(Runnable undoing) {

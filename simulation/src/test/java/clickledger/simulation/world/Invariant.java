@@ -24,6 +24,8 @@ public enum Invariant {
     ONE_HISTORY,
     /** No crash, power cut or full disk costs a replica its incarnation. */
     INTACT_DISK_IS_BELIEVED,
+    /** A log that lacks a synced record never runs if its own mark survives, and never speaks to a node that holds a later one. */
+    OLD_DISK_IS_REFUSED,
     /** A read barrier passes only once the replica has all that any replica had applied before the read came. */
     READS_ARE_FRESH,
     /** The same entry gives the same result on every replica, and in the end they hold the same. */

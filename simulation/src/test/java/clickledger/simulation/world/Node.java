@@ -33,6 +33,7 @@ public final class Node {
     private final Scheduler scheduler;
     private final int id;
     private final String logKeep;
+    private final Promises promises = new Promises(this);
     private SimulatedDisk data;
     private SimulatedDisk config;
     private int generation;
@@ -154,6 +155,7 @@ public final class Node {
         trace(newConfig.equals(config) ? "gets another data disk" : "gets other disks");
         setDiskFaltering(0);
         intact = false;
+        promises.forget();
         data = newData;
         config = newConfig;
     }
@@ -168,6 +170,10 @@ public final class Node {
         predecessor.intact = intact;
         mount(newDisk(), newDisk());
         return predecessor;
+    }
+
+    public Promises promises() {
+        return promises;
     }
 
     public int generation() {
@@ -192,6 +198,7 @@ public final class Node {
     public void expectDamage() {
         badDisk = true;
         intact = false;
+        promises.expectDamage();
     }
 
     /** Whether the data disk has exactly these bytes there, or no such file. */

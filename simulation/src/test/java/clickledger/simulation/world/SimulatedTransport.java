@@ -29,12 +29,14 @@ final class SimulatedTransport implements Transport {
     @Override
     public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
         program.checkAlive();
+        program.node().promises().check(request);
         return world.network().call(self(), node, request, timeoutMs, program.loop(), deliveryTo(node));
     }
 
     @Override
     public void send(int node, Request<?> request) {
         program.checkAlive();
+        program.node().promises().check(request);
         world.network().post(self(), node, request, deliveryTo(node));
     }
 
