@@ -150,6 +150,75 @@ The first schedules needed up to 19,200 seeds for a bug, and found "a vote overt
 
 The journal's other replication bugs have no counterpart here. They were in threads and locks (lost signals, hangs in closing), or in files, marks and founding.
 
+## Planted bugs around the core
+
+[cluster.bugs](experiments/cluster.bugs) has 48 for the module `cluster`, planted against `ConsensusSimulationTest`. **Seeds found 25 and missed 23.**
+The counts are from daf7768 with the additions below. Time allowed most misses only 1,000 seeds or fewer.
+
+The simulation saw a forgetful voter only once an entry was lost, and never put a machine back with its marks. It now does that when all fellows
+know better, and `OLD_DISK_IS_REFUSED` objects as soon as an old log runs or speaks. That invariant found 10 of the 25. Sound code is clean in 3,000 seeds.
+
+| found | from | seeds | what broke |
+|---|---|---|---|
+| An answer about founding is filed under the wrong node | The journal | 1 | `LIVE_AFTER_HEALING` |
+| A member goes on after a write that failed | The journal | 17 | `OLD_DISK_IS_REFUSED` |
+| A full disk or a passing error costs an incarnation | The journal | 3 | `INTACT_DISK_IS_BELIEVED` |
+| A torn write is taken for damage | The journal | 19 | `INTACT_DISK_IS_BELIEVED` |
+| Peers are asked once, at the start | The journal | 215 | `OLD_DISK_IS_REFUSED` |
+| A peer's objection is not stored | The journal | 34 | `LIVE_AFTER_HEALING` |
+| A letter's addressee is not checked | The journal | 12 | `LIVE_AFTER_HEALING` |
+| A disk is not held against its own mark | The journal | 9 | `OLD_DISK_IS_REFUSED` |
+| One mark a node, held against every incarnation | A simpler reading | 139 | `OLD_DISK_IS_REFUSED` |
+| One mark a node, which a new incarnation erases | A simpler reading | 14 | `OLD_DISK_IS_REFUSED` |
+| A mark holds an index, and no term | A simpler reading | 367 | `OLD_DISK_IS_REFUSED` |
+| A mark holds a term and an index | A simpler reading | 367 | `OLD_DISK_IS_REFUSED` |
+| Marks are written by timer | A simpler reading | 33 | `OLD_DISK_IS_REFUSED` |
+| Peers don't vouch | A simpler reading | 34 | `OLD_DISK_IS_REFUSED` |
+| A log talks to a peer before that has vouched | A simpler reading | 215 | `OLD_DISK_IS_REFUSED` |
+| A replica that is made again reuses its incarnation | A simpler reading | 1 | `LIVE_AFTER_HEALING` |
+| An answer leaves before the sync | Another kind | 17 | `INTACT_DISK_IS_BELIEVED` |
+| The mark is written before the sync | Another kind | 18 | `INTACT_DISK_IS_BELIEVED` |
+| A start doesn't sync what the last run wrote | Another kind | 175 | `INTACT_DISK_IS_BELIEVED` |
+| A segment is begun before the last is synced | Another kind | 13 | `INTACT_DISK_IS_BELIEVED` |
+| A truncation is not recorded | Another kind | 22 | `INTACT_DISK_IS_BELIEVED` |
+| A log is trimmed past its checkpoint | Another kind | 20 | `LIVE_AFTER_HEALING` |
+| A copy is installed though files are missing | Another kind | 39 | `NO_REPLICA_FAILS` |
+| A read skips the barrier | Another kind | 13 | `READS_ARE_FRESH` |
+| An open proposal is refused as not stored | Another kind | 18 | `CONFIRMED_IS_KEPT` |
+
+Each test below was run with its bug planted, and failed. "None" means that the host's `ReplicationTest` and `DiskFaultTest` passed; the fault tests on real
+processes were not tried.
+
+| missed | from | seeds tried | scripted test |
+|---|---|---|---|
+| A newcomer serves before its change is complete | The journal | 1,000 | None |
+| Damage is taken for a torn write | The journal | 200 | `everyFlippedBitIsDamageAndNeverAnUnfinishedWrite` |
+| One damaged file is repaired for each restart | The journal | 200 | None |
+| Peers save marks only every fifth second | The journal | 200 | `damageBesideTheConfigurationOrToTheLabelCostsNoIncarnation`, by chance |
+| Peers hear marks only once a second | The journal | 1,000 | None |
+| Marks are deleted with their log | The journal | 1,000 | `aReplicaThatIsMadeAgainIsAnotherMemberAndItsOldCopyIsStillRefused` |
+| A log that was set aside never returns | The journal | 1,000 | `aLogThatBecomesReadableAgainReplacesASuccessorThatNobodyTookIn` |
+| A log that is taken back is trusted after one reading | The journal | 200 | `aLogThatIsReadableOnlyOnceItIsSetAsideEndsInANewIncarnationToo` |
+| A late application swaps out a live voter | The journal | 1,000 | None. Seeds first found it about once in 2,800 |
+| A replaced machine still counts | The journal | 1,000 | `aMachineIsIgnoredOnceItsSuccessorHasCalledThoughNoRosterSaysSo` |
+| A leader with a stalled disk keeps its lead | The journal | 200 | None |
+| A node learns of a roster only when it is offered | The journal | 1,000 | None |
+| A node is unready while a replica arrives or leaves | The journal | 200 | None |
+| A count has no run id | A simpler reading | 1,000 | `aRestoredMachineThatRunsOnToTheSameCountIsStillFoundOut` |
+| No mark is written at a start | A simpler reading | 3,000 | `aStartMarksWhatTheLastRunSyncedAndDidNotMark` |
+| A peer takes a mark from a disk that doesn't cover the last | A simpler reading | 1,000 | `aRestoredMachineThatRunsOnToTheSameCountIsStillFoundOut` |
+| Founders' ids are derived, not random | A simpler reading | 200 | `aSecondFoundingFromFreshFoldersHasOtherVoters` |
+| A majority founds | A simpler reading | 200 | `nodesThatRecordedDifferentFirstDisksFoundNothing` |
+| A node's second disk founds in place of its first | A simpler reading | 200 | `nodesThatRecordedDifferentFirstDisksFoundNothing` |
+| A founder doesn't take the word of one that has founded | A simpler reading | 1,000 | `aFounderTakesTheWordOfOneThatHasFounded` |
+| A copy leaves no marker | Another kind | 1,000 | `ShardFolderTest`, written for it |
+| A read doesn't wait for its index to be applied | Another kind | 1,000 | `ReadBarriersTest`, written for it |
+| A read joins a round that has begun | Another kind | 1,000 | `ReadBarriersTest`, written for it |
+
+More seeds would probably not help with most. No schedule founds twice or replaces a machine during the founding, and none bounds the time of a repair or a failover.
+A machine is put back only once its fellows' stored marks show it, which hides marks that reach them late. Not planted: the missing sync of a
+directory, since the simulated disk stands in for that code; Ratis's hangs in closing; and the bugs of the cluster time, the clients and the replicas.
+
 ## The search
 
 Each member is the real core over an in-memory disk. States are told apart by reflection over all its fields, apart from timers and counts of finished writes, so
