@@ -187,6 +187,7 @@ The runs on separate machines had 4 cores a node, TLS, no primed JVMs, `log.keep
 |---|---|---|---|---|---|---|---|
 | 1 | `8623c56` | 5 | 240 | 18 drawn at random, then all nodes lost power | 59.3 million | 898,000 | One window, by a check that was wrong |
 | 2 | `8623c56` | 3 | 130 | 7 by a list: two nodes lose power, one with a slow disk, and return while the third is cut off; all clocks leap three days; all nodes lose power twice in 9 s; a node loses power while it is rebuilt | 3.4 million | 439,000 | none |
+| 3 | `34c25ac`, after the last fixes | 5 | 215 | 13 in a random order, with power cuts of one, two and all nodes and an emptied disk; then all clocks leap 25 h | 55.3 million | 613,000 | none |
 
 - **The check that was wrong** was the new one for separate entries. A window's only click was voided, reinstated and voided again within
   100 ms. Separate entries would have taken the total below zero, so the ledger [netted them](ledger-checks.md#voids-and-retractions-in-one-window), as
@@ -204,8 +205,9 @@ The runs on separate machines had 4 cores a node, TLS, no primed JVMs, `log.keep
 |---|---|
 | One or two nodes lose power; one is paused, emptied or cut off one way, or has a slow disk | 0.9 s |
 | Two nodes are cut off | **2.7 s** in one of three cases; the aim is 2 s |
+| In run 3, two nodes fail while a third starts or is rebuilt | 3.9 and 6.8 s, and 22.6 s with a power cut of all nodes 8 s later. We take it that there was no majority, but the logs don't say when the rebuilt node voted again |
 | All clocks leap | **2.4 s**. We did not look into it; the leaps were not quite simultaneous |
-| All nodes lose power | 8 s with little load. **19.6 s** at full load, of which starting the JVMs took 6 to 9 s; 0.2.0 took 9 to 13 s |
+| All nodes lose power | 8 s with little load. **15 and 19.6 s** at full load, of which starting the JVMs took 6 to 9 s; 0.2.0 took 9 to 13 s |
 
 On one machine, three nodes of 0.2.0 were killed under 30,000 attempts/s, after a seal, and started on the new build. All 140,140 clicks that a recording
 sender had seen confirmed were there. The generator's totals were exact for 40,001 advertisers; entries, invoices and the seal were unchanged; the exports
