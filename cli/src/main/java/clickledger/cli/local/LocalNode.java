@@ -17,6 +17,7 @@ import java.util.Optional;
 /** One node of a {@link LocalCluster}: a folder with its configuration, data, log and process id. */
 public record LocalNode(int id, Path directory) {
     private static final Duration GRACEFUL_STOP = Duration.ofSeconds(15);
+    private static final Duration LAUNCH = Duration.ofSeconds(60);
 
     public Path configDir() {
         return directory.resolve("config");
@@ -65,15 +66,21 @@ public record LocalNode(int id, Path directory) {
         arguments.addAll(launch.jvmOptions());
         arguments.addAll(
                 List.of(launch.mainClass(), "node", "--config", configDir().toString()));
-        Process process = NodeJvm.process(launch.prefix(), arguments)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile().toFile()))
-                .start();
+        ProcessBuilder builder = NodeJvm.process(launch.prefix(), arguments)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile().toFile()));
+        List<String> jvmArguments = builder.command()
+                .subList(launch.prefix().size() + 1, builder.command().size());
+        Process process = builder.start();
         process.getOutputStream().close();
         Files.writeString(pidFile(), process.pid() + "\n");
         // While a prefix replaces itself with the JVM, the process has no arguments, and would seem to have exited.
-        Polling.until(
-                GRACEFUL_STOP,
-                () -> !process.isAlive() || argumentsOf(process.toHandle()).equals(arguments));
+        if (!Polling.until(
+                LAUNCH,
+                () -> !process.isAlive() || argumentsOf(process.toHandle()).equals(jvmArguments))) {
+            process.destroyForcibly();
+            throw new IOException("the JVM of node " + id + " was not launched within " + LAUNCH.toSeconds()
+                    + " s; see " + logFile());
+        }
     }
 
     /** Ends the process at once, as a crash would. */
