@@ -95,16 +95,8 @@ class WideSealingTest {
                     case Sealing.SumBuckets sum -> new Sealing.BucketSums(0, buckets(billed, sum.scope(), sum.bits()));
                     case Sealing.SumWindows sum -> new Sealing.WindowSums(0, windows(billed, sum));
                     case Sealing.Adjust adjust -> adjust(adjust.adjustments());
-                    case Sealing.ClosePeriod close ->
-                        new Sealing.ClosedPeriod(
-                                close.period(),
-                                "c",
-                                ADS,
-                                0,
-                                partition(billed).getFirst().total(),
-                                Amounts.ZERO,
-                                Amounts.ZERO,
-                                1);
+                    case Sealing.ClosePeriod close -> closed(close.period());
+                    case Sealing.HashPeriod hash -> new Sealing.HashedPeriod(closed(hash.period()), "r", "e");
                     default -> super.answer(node, request);
                 };
             }
@@ -115,6 +107,11 @@ class WideSealingTest {
         assertThat(cluster.ask(new GetPeriod(SealingTest.PERIOD)).seal()).isNotNull();
         assertThat(billed.equals(recounted)).isTrue();
         assertThat(longestAnswer).isLessThan(ADS / 4);
+    }
+
+    private Sealing.ClosedPeriod closed(int period) {
+        Amounts total = partition(billed).getFirst().total();
+        return new Sealing.ClosedPeriod(period, "c", ADS, 0, total, Amounts.ZERO, Amounts.ZERO, 1);
     }
 
     private Sealing.Adjusted adjust(List<Adjustment> adjustments) {
