@@ -87,7 +87,8 @@ Separate machines ran these, 640 cores for ten minutes in the last row. Each row
 | about 900,000, stopped early | about 200,000 | 24 |
 | **1,000,060**, with 401 million confirmed writes | **200,160**, with 47 million confirmed items | **none** |
 
-None of these failures was a lost entry or a stale read. The rarest two would not have shown in 30,000 schedules.
+None of these failures was a lost entry or a stale read. The rarest two would not have shown in 30,000 schedules. The simulation has since gained
+a fault, in which a whole machine is put back with its marks, and only 3,000 and 1,000 schedules have run with it.
 
 ## Speed and failover
 
@@ -99,6 +100,17 @@ Three nodes on 10 cores, alternating with 0.2.0 on an otherwise idle machine. Th
 | CPU an attempt, µs | 4.25, 3.44, 4.01 | 4.01, 5.14, 4.05 |
 | A kill at 250,000/s: longest gap, ms | 497, 462, 461 | 416, 477, 404 |
 | p99 of those 12 s, ms | 406, 374, 365 | 316, 383, 304 |
+
+The same comparison with all the later changes, among them the new rules for verdicts, the checks of the ledger and of logged duplicates, and
+each ledger replica's own publishing. The kill came after a shorter warm-up.
+
+| | 0.2.0 (c03bed4) | 67106d8 |
+|---|---|---|
+| Offered 3 million/s: confirmed, million/s | 2.27, 2.34, 1.88 | 1.98, 1.95, 1.63 |
+| CPU an attempt, µs | 4.27, 4.10, 5.12 | 4.91, 4.95, 5.92 |
+| A kill at 250,000/s: longest gap, ms | 445, 430, 530 | 417, 518, 500 |
+
+So the failover is as it was, and the top rate is 13 to 16% lower in each pair. That came in after acc3e65, and has not been profiled.
 
 ## Review of the host
 
