@@ -88,7 +88,8 @@ Separate machines ran these, 640 cores for ten minutes in the last row. Each row
 | **1,000,060**, with 401 million confirmed writes | **200,160**, with 47 million confirmed items | **none** |
 
 None of these failures was a lost entry or a stale read. The rarest two would not have shown in 30,000 schedules. The simulation has since gained
-a fault, in which a whole machine is put back with its marks, and only 3,000 and 1,000 schedules have run with it.
+a fault, in which a whole machine is put back with its marks, and an invariant against old disks. With those, 175,822 and 44,913 other schedules
+were clean.
 
 ## Speed and failover
 
