@@ -138,6 +138,21 @@ groups:
           summary: "{{ $labels.instance }} had a damaged file, and has repaired it."
           runbook: docs/runbooks.md#filerepaired
 
+      - alert: StateMended
+        expr: time() - clickledger_mend_timestamp_seconds{kind!="damaged_file"} < 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found a wrong {{ $labels.kind }} in {{ $labels.shard }}, and has mended it."
+          runbook: docs/runbooks.md#statemended
+
+      - alert: ReplicaHalted
+        expr: clickledger_halted_replicas > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} can't run from its state, and has none to copy."
+          runbook: docs/runbooks.md#replicahalted
+
       - alert: FileDamaged
         expr: clickledger_damaged_files > 0
         for: 5m

@@ -27,6 +27,8 @@ tests:
       - {series: 'clickledger_disk_free_bytes', values: 90000-10x30}
       - {series: 'clickledger_repaired_files_total', values: 1x30}
       - {series: 'clickledger_damaged_files', values: 0x30}
+      - {series: 'clickledger_mend_timestamp_seconds{shard="s", kind="id_index"}', values: -3000x30}
+      - {series: 'clickledger_halted_replicas', values: 0x27 1x2}
       - {series: 'clickledger_side_disk_low{disk="cold"}', values: 0x30}
       - {series: 'clickledger_clock_agrees', values: 1x30}
       - {series: 'clickledger_clock_lag_seconds', values: 4x20 900 4x8}
@@ -60,6 +62,8 @@ tests:
       - {series: 'clickledger_disk_free_bytes', values: 90000-200x30}
       - {series: 'clickledger_repaired_files_total', values: 0x20 1x9}
       - {series: 'clickledger_damaged_files', values: 1x30}
+      - {series: 'clickledger_mend_timestamp_seconds{shard="s", kind="id_index"}', values: _x20 1200x9}
+      - {series: 'clickledger_halted_replicas', values: 1x30}
       - {series: 'clickledger_side_disk_low{disk="cold"}', values: 1x30}
       - {series: 'clickledger_clock_agrees', values: 0x30}
       - {series: 'clickledger_clock_lag_seconds', values: 259200x30}
@@ -83,6 +87,8 @@ tests:
           - {labels: '{alertname="DiskFilling"}', value: 1}
           - {labels: '{alertname="SideDiskFull"}', value: 1}
           - {labels: '{alertname="FileRepaired"}', value: 1}
+          - {labels: '{alertname="StateMended"}', value: 1}
+          - {labels: '{alertname="ReplicaHalted"}', value: 1}
           - {labels: '{alertname="FileDamaged"}', value: 1}
           - {labels: '{alertname="ClockWrong"}', value: 1}
           - {labels: '{alertname="ClusterTimeApart"}', value: 1}

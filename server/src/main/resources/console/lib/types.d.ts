@@ -269,6 +269,15 @@ declare namespace Api {
     click_shards: ShardHealth<ClickFigures>[];
     ledger_shards: ShardHealth<LedgerFigures>[];
     hot_ads: HotAd[];
+    mends: Mend[];
+  }
+  interface Mend {
+    shard: string;
+    node: number;
+    kind: string;
+    count: number;
+    last_at: string;
+    last_detail: string;
   }
   interface NodeHealth extends Node {
     disk_free_bytes: number | null;

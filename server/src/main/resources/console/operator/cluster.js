@@ -30,6 +30,7 @@ export function clusterPage({ signal }) {
     before = health;
     return [
       h("div", { class: "checks" }, health.checks.map(checkCard)),
+      health.mends.length > 0 && mendsCard(health.mends),
       rateTiles(rates, status),
       sideBySide(nodesCard(rates, status), hotAdsCard(health.hot_ads)),
       clickShardsCard(rates, status),
@@ -138,6 +139,20 @@ function nodesCard(rates, status) {
     table(columns, rates.after.nodes),
     control && note("The control shard is on the nodes ", replicas(status, control.shard)),
   );
+}
+
+/** @param {Api.Mend[]} mends */
+function mendsCard(mends) {
+  /** @type {Column<Api.Mend>[]} */
+  const columns = [
+    { title: "Shard", cell: (mend) => mend.shard },
+    { title: "Node", cell: (mend) => String(mend.node) },
+    { title: "Kind", cell: (mend) => badge(mend.kind, "warn") },
+    numberColumn("Times", (mend) => count(mend.count)),
+    { title: "Last at", cell: (mend) => formatSecond(mend.last_at) },
+    { title: "What was wrong then", kind: "text", cell: (mend) => mend.last_detail },
+  ];
+  return card("Mended in the last week", table(columns, mends));
 }
 
 /** @param {Api.HotAd[]} ads */

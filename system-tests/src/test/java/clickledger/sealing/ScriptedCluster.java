@@ -14,6 +14,7 @@ import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
@@ -222,4 +223,7 @@ class ScriptedCluster implements ReplicaContext, Shards {
     public boolean diskLow() {
         return false;
     }
+
+    @Override
+    public void mended(Derived kind, String detail) {}
 }

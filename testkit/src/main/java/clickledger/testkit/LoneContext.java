@@ -5,10 +5,12 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +23,7 @@ public abstract class LoneContext<F extends FileStore> implements ReplicaContext
     protected ManualLoop loop = new ManualLoop();
 
     private final ShardId shard;
+    private final List<Derived> mends = new ArrayList<>();
 
     protected LoneContext(ShardId shard, ClusterSpec spec, F files) {
         this.shard = shard;
@@ -84,4 +87,14 @@ public abstract class LoneContext<F extends FileStore> implements ReplicaContext
 
     @Override
     public void offered(AttemptRows attempts) {}
+
+    @Override
+    public void mended(Derived kind, String detail) {
+        mends.add(kind);
+    }
+
+    /** What its replicas have mended, in order. */
+    public List<Derived> mends() {
+        return mends;
+    }
 }

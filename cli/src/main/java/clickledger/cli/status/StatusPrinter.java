@@ -18,6 +18,7 @@ record StatusPrinter(
     private static final String CHECK_ROW = "%-11s %-4s %s";
     private static final String NODE_ROW = "%-5s %-12s %-12s %10s  %s";
     private static final String SHARD_ROW = "%-10s %-7s %16s %12s %10s";
+    private static final String MEND_ROW = "%-10s %-5s %-13s %5s  %-24s  %s";
     private static final String UNKNOWN = "-";
     private static final double GIB = 1 << 30;
 
@@ -41,6 +42,22 @@ record StatusPrinter(
         output.line(SHARD_ROW, "shard", "leader", "attempts/entries", "a second", "lag");
         printShards("click_shards", "attempts");
         printShards("ledger_shards", "entries");
+        if (!health.path("mends").isEmpty()) {
+            output.line("");
+            output.line(MEND_ROW, "mended", "node", "kind", "times", "last at", "what was wrong then");
+            health.get("mends").forEach(this::printMend);
+        }
+    }
+
+    private void printMend(JsonNode mend) {
+        output.line(
+                MEND_ROW,
+                mend.get("shard").stringValue(),
+                mend.get("node"),
+                mend.get("kind").stringValue(),
+                mend.get("count"),
+                mend.get("last_at").stringValue(),
+                mend.get("last_detail").stringValue());
     }
 
     private void printCheck(JsonNode check) {

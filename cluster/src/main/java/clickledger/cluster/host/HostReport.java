@@ -2,6 +2,7 @@ package clickledger.cluster.host;
 
 import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
 import java.util.List;
 
 /**
@@ -20,7 +21,20 @@ public record HostReport(
         boolean clockAgrees,
         long replicaFailures,
         long repairedFiles,
-        List<String> damagedFiles) {
+        List<String> damagedFiles,
+        List<Mended> mends,
+        List<Halt> halts) {
+
+    /**
+     * How often one replica has mended one kind of state, in all of the node's runs.
+     *
+     * @param kind a {@link clickledger.core.replica.Derived#label}, perhaps of a later release
+     * @param lastAtMs by the machine's clock
+     */
+    public record Mended(ShardId shard, String kind, long count, long lastAtMs, String lastDetail) {}
+
+    /** A replica that can't run from its own state, and has found no other to copy. */
+    public record Halt(ShardId shard, String reason) {}
 
     /** Asks a node. */
     @Format("host.read")

@@ -22,6 +22,7 @@ record HostServices(
         DiskIdentity identity,
         DiskSpace space,
         Incidents incidents,
+        MendHistory mends,
         Pacer catchUpPace) {
     int self() {
         return transport.self();

@@ -33,7 +33,8 @@ final class Incidents {
         damagedInThisPass = new TreeSet<>();
     }
 
-    synchronized HostReport report(DiskSpace space, boolean clockAgrees) {
+    synchronized HostReport report(
+            DiskSpace space, boolean clockAgrees, List<HostReport.Mended> mends, List<HostReport.Halt> halts) {
         return new HostReport(
                 space.freeBytes(),
                 space.reserveBytes(),
@@ -41,6 +42,8 @@ final class Incidents {
                 clockAgrees,
                 replicaFailures,
                 repairedFiles,
-                List.copyOf(damaged));
+                List.copyOf(damaged),
+                mends,
+                halts);
     }
 }

@@ -84,6 +84,7 @@ public final class RaftHost implements ReplicaHost {
                 identity,
                 new DiskSpace(machine.data(), config.settings().get(Setting.DISK_RESERVE)),
                 new Incidents(),
+                new MendHistory(machine),
                 new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE)));
         services.space().measure();
         RaftHost host = new RaftHost(services, factories);
@@ -195,7 +196,13 @@ public final class RaftHost implements ReplicaHost {
                 .filter(peers::isUp)
                 .toList();
         return services.incidents()
-                .report(services.space(), peers.trustedNowMs(heard).isPresent());
+                .report(
+                        services.space(),
+                        peers.trustedNowMs(heard).isPresent(),
+                        services.mends().all(),
+                        keepers.values().stream()
+                                .flatMap(keeper -> keeper.halt().stream())
+                                .toList());
     }
 
     private Optional<ReplicaKeeper> keep(ShardId shard, boolean invited) {

@@ -57,6 +57,7 @@ final class ReplicaKeeper {
     private volatile @Nullable MemberWatch watch;
     private volatile @Nullable ReplicaRun run;
     private volatile boolean inTransit;
+    private volatile @Nullable String halted;
     private CompletableFuture<Done> pause = Steps.done();
     private long invitedUntilMs;
     private long pauseMs = FIRST_PAUSE_MS;
@@ -104,6 +105,11 @@ final class ReplicaKeeper {
     RaftMember member() {
         MemberWatch current = watch;
         return current == null ? null : current.member;
+    }
+
+    /** For any thread. */
+    Optional<HostReport.Halt> halt() {
+        return Optional.ofNullable(halted).map(reason -> new HostReport.Halt(shard, reason));
     }
 
     void invited() {

@@ -5,6 +5,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.ReplicaContext;
@@ -133,5 +134,10 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace) im
     @Override
     public List<Integer> servingNodes(ShardId shard) {
         return services.shards().servingNodes(shard);
+    }
+
+    @Override
+    public void mended(Derived kind, String detail) {
+        services.mends().add(run.shard, kind, detail);
     }
 }

@@ -5,6 +5,7 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -74,7 +75,11 @@ final class Scrubber {
     private CompletableFuture<Done> checkLogAndCheckpoint(ReplicaRun run) {
         return run.copy(pacer, _ -> loop.blocking(run.folder::mendCheckpoint)).thenCompose(mended -> {
             if (mended) {
-                LOG.warn("{}: its checkpoint was damaged on disk, and has been written again", run.shard);
+                services.mends()
+                        .add(
+                                run.shard,
+                                Derived.DAMAGED_FILE,
+                                "its checkpoint was damaged on disk, and has been written again");
             }
             return run.member.disk().scrub(pacer.until(run.ending::isDone));
         });
@@ -124,10 +129,11 @@ final class Scrubber {
                 copier -> copier.copyFromAny(file, 0).thenCompose(copied -> {
                     if (copied) {
                         services.incidents().repaired(run.shard, file.name());
-                        LOG.warn(
-                                "{}: {} was damaged, and has been copied again from another replica",
-                                run.shard,
-                                file.name());
+                        services.mends()
+                                .add(
+                                        run.shard,
+                                        Derived.DAMAGED_FILE,
+                                        file.name() + " was damaged, and has been copied again from another replica");
                         return Steps.done();
                     }
                     return isNeeded(run, stored) ? stopIfCurable(run, file, copier) : Steps.done();

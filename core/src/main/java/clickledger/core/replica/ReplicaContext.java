@@ -11,7 +11,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** All that a replica may know of the world. Its futures, and those of {@link #shards}, complete on the loop. */
-public interface ReplicaContext {
+public interface ReplicaContext extends Mends {
     ShardId shard();
 
     int node();

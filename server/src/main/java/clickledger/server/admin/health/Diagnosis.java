@@ -127,6 +127,9 @@ final class Diagnosis {
         if (!host.clockAgrees() && !progress.spec().manualClock()) {
             problems.add(node + " can't lead, because its clock is more than 2 s from the others'");
         }
+        host.halts()
+                .forEach(halt -> problems.add(node + " can't run " + halt.shard()
+                        + ", and no replica in reach has a state for it to copy: " + halt.reason()));
         List<String> damaged = host.damagedFiles();
         if (!damaged.isEmpty()) {
             problems.add(node + " has damaged files that no replica in reach can repair: "

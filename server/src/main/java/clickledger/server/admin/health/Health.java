@@ -11,6 +11,7 @@ import clickledger.server.http.NodeServices;
 import clickledger.server.http.Route;
 import clickledger.server.ingest.GatewayReport;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +35,13 @@ public record Health(
         List<ClickShard> clickShards,
         List<LedgerShard> ledgerShards,
         List<HotAd> hotAds,
+        List<Mend> mends,
         Upgrade upgrade) {
+
+    private static final Duration MENDS_SHOWN_FOR = Duration.ofDays(7);
+
+    /** A kind of state that a replica has found wrong and put right within the last week, and how often it ever has. */
+    record Mend(String shard, int node, String kind, long count, Instant lastAt, String lastDetail) {}
 
     record NodeHealth(
             int id,
@@ -135,11 +142,12 @@ public record Health(
     static Health of(Survey survey, Upgrade upgrade, int self) {
         List<Diagnosis.Check> checks = Diagnosis.of(survey);
         Long nowMs = survey.progress().nowMs();
+        Instant measuredAt = Instant.ofEpochMilli(System.currentTimeMillis());
         return new Health(
                 checks.stream().allMatch(Diagnosis.Check::ok),
                 self,
                 nowMs == null ? null : Instant.ofEpochMilli(nowMs),
-                Instant.ofEpochMilli(System.currentTimeMillis()),
+                measuredAt,
                 checks,
                 survey.progress().nodes().stream()
                         .map(view -> NodeHealth.of(view, survey.details()))
@@ -151,6 +159,7 @@ public record Health(
                         .map(shard -> ledgerShard(shard, survey.progress()))
                         .toList(),
                 hotAds(survey),
+                mends(survey.details(), measuredAt.minus(MENDS_SHOWN_FOR)),
                 upgrade);
     }
 
@@ -168,6 +177,21 @@ public record Health(
                 shard.toString(),
                 ShardView.of(shard, progress.nodes()).leader(),
                 status == null ? null : LedgerFigures.of(status, progress.nowMs()));
+    }
+
+    private static List<Mend> mends(Survey.Details details, Instant since) {
+        return details.hosts().entrySet().stream()
+                .flatMap(host -> host.getValue().mends().stream()
+                        .map(mend -> new Mend(
+                                mend.shard().toString(),
+                                host.getKey(),
+                                mend.kind(),
+                                mend.count(),
+                                Instant.ofEpochMilli(mend.lastAtMs()),
+                                mend.lastDetail())))
+                .filter(mend -> mend.lastAt().isAfter(since))
+                .sorted(Comparator.comparing(Mend::lastAt).reversed())
+                .toList();
     }
 
     private static List<HotAd> hotAds(Survey survey) {

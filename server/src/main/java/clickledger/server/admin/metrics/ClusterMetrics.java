@@ -80,6 +80,16 @@ final class ClusterMetrics {
                 "Files that no peer could repair.",
                 none,
                 host.damagedFiles().size());
+        samples.gauge(
+                "halted_replicas",
+                "Replicas that can't run from their state, and have none to copy.",
+                none,
+                host.halts().size());
+        for (HostReport.Mended mend : host.mends()) {
+            Labels what = Labels.of("shard", mend.shard().toString(), "kind", mend.kind());
+            samples.counter("mends", "Wrong values that this node found and put right.", what, mend.count());
+            samples.gauge("mend_timestamp_seconds", "When it last did.", what, seconds(mend.lastAtMs()));
+        }
         if (!node.spec().manualClock()) {
             samples.gauge("clock_agrees", "Whether it is within 2 s of most nodes'.", none, flag(host.clockAgrees()));
         }

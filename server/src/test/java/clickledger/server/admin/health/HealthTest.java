@@ -17,6 +17,8 @@ import clickledger.server.http.FakeCluster;
 import clickledger.server.http.Id;
 import clickledger.server.http.Values;
 import clickledger.server.ingest.GatewayReport;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +47,7 @@ class HealthTest {
             nodes.add(node(i + 1, State.READY, i == 0));
             clicks.put(ShardId.click(i), click(NOW_MS - 500, null));
             ledgers.put(ShardId.ledger(i), ledger(12_000, 500));
-            hosts.put(i + 1, new HostReport(50L << 30, 1L << 30, false, true, 2, 1, List.of()));
+            hosts.put(i + 1, new HostReport(50L << 30, 1L << 30, false, true, 2, 1, List.of(), List.of(), List.of()));
             gateways.put(i + 1, new GatewayReport(70, false));
         }
     }
@@ -128,7 +130,10 @@ class HealthTest {
 
     @Test
     void aMachinesDiskClockAndDamageAreNamed() {
-        hosts.put(2, new HostReport(900L << 20, 1L << 30, true, false, 0, 0, List.of("click-0/a.parquet")));
+        hosts.put(
+                2,
+                new HostReport(
+                        900L << 20, 1L << 30, true, false, 0, 0, List.of("click-0/a.parquet"), List.of(), List.of()));
         assertThat(problems())
                 .containsExactly(
                         "replicated: node 2 has 900 MiB of disk left, and disk.reserve is 1024 MiB",
@@ -174,5 +179,31 @@ class HealthTest {
                         new Id(4),
                         0.25,
                         List.of(new Health.Salt("click-0", 0.5), new Health.Salt("click-2", 0.25))));
+    }
+
+    @Test
+    void theLastWeeksMendsAreListedAndAreNoProblem() {
+        Instant recently = Instant.ofEpochMilli(System.currentTimeMillis() - 1000);
+        List<HostReport.Mended> mends = List.of(
+                new HostReport.Mended(
+                        ShardId.click(0),
+                        "id_index",
+                        9,
+                        recently.minus(Duration.ofDays(8)).toEpochMilli(),
+                        "old"),
+                new HostReport.Mended(ShardId.ledger(1), "roll_up", 2, recently.toEpochMilli(), "new"));
+        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), mends, List.of()));
+        assertThat(health().mends()).containsExactly(new Health.Mend("ledger-1", 3, "roll_up", 2, recently, "new"));
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aHaltedReplicaIsNamedWithItsReason() {
+        List<HostReport.Halt> halts =
+                List.of(new HostReport.Halt(ShardId.ledger(1), "it cannot decode its checkpoint"));
+        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), List.of(), halts));
+        assertThat(problems())
+                .containsExactly(
+                        "replicated: node 3 can't run ledger-1, and no replica in reach has a state for it to copy: it cannot decode its checkpoint");
     }
 }
