@@ -11,6 +11,7 @@ import clickledger.raft.Message;
 import clickledger.raft.Voters;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LettersTest {
@@ -38,6 +39,25 @@ class LettersTest {
             new Message.Heartbeat(25, 26, 27),
             new Message.Heard(28, 29),
             new Message.TakeOver(30));
+
+    @Test
+    void indexesPastThoseOfAnIntArriveWhole() {
+        long far = (1L << 32) + 5;
+        List<Letter> letters = Stream.<Message>of(
+                        new Message.PreVote(far, far, far),
+                        new Message.Vote(far, far, far),
+                        new Message.Append(far, far, far, List.of(new Entry.Change(far, joint)), far),
+                        new Message.Appended(far, far, far),
+                        new Message.Rejected(far, far, far, far),
+                        new Message.Trimmed(far, far, far),
+                        new Message.Heartbeat(far, far, far),
+                        new Message.Heard(far, far))
+                .map(message ->
+                        new Letter(ShardId.ledger(2), far, far, new Mark(far, far), new Fitness(true, false), message))
+                .toList();
+
+        assertThat(Letters.pack(false, letters).unpack()).isEqualTo(letters);
+    }
 
     @Test
     void everyMessageKeepsItsBytes() {

@@ -50,12 +50,19 @@ final class CheckedIndex implements AutoCloseable {
     private final Map<String, FiledClick> filed = new HashMap<>();
 
     private final List<Object> log = new ArrayList<>();
+    private final long firstPosition;
     private long rolled;
     private long archived;
 
     CheckedIndex(SegmentedIdIndex.Settings settings) {
+        this(settings, 0);
+    }
+
+    CheckedIndex(SegmentedIdIndex.Settings settings, long firstPosition) {
         this.settings = settings;
-        index = new SegmentedIdIndex(settings, files, archive, IndexState.EMPTY);
+        this.firstPosition = firstPosition;
+        index = new SegmentedIdIndex(
+                settings, files, archive, new IndexState(IndexState.EMPTY.borders(), firstPosition, List.of()));
     }
 
     static SegmentedIdIndex.Settings settings(int segmentRows, long budgetBytes) {
@@ -73,7 +80,7 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     List<Decision> append(List<Attempt> attempts) {
-        assertEquals(log.size(), index.nextPosition());
+        assertEquals(nextPosition(), index.nextPosition());
         List<Decision> decisions = new ArrayList<>();
         byte[] packed = AttemptRows.pack(attempts);
         attempts.forEach(attempt -> decisions.add(apply(attempt, expectedClick(attempt.clickId()))));
@@ -96,7 +103,7 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     void append(Verdict verdict) {
-        log.add(new VerdictRow(log.size(), nowMs, verdict));
+        log.add(new VerdictRow(nextPosition(), nowMs, verdict));
         index.appendVerdict(verdict, nowMs);
     }
 
@@ -111,7 +118,10 @@ final class CheckedIndex implements AutoCloseable {
         for (; archived < rolled; archived++) {
             RawSegment segment = index.segment(archived);
             SegmentInfo info = segment.info();
-            assertEquals(log.subList((int) info.firstPosition(), (int) info.endPosition()), archive.add(segment));
+            assertEquals(
+                    log.subList(
+                            (int) (info.firstPosition() - firstPosition), (int) (info.endPosition() - firstPosition)),
+                    archive.add(segment));
         }
     }
 
@@ -169,8 +179,9 @@ final class CheckedIndex implements AutoCloseable {
     void checkSearch(int limit) {
         List<StoredAttempt> found = new ArrayList<>();
         ClickFilter any = new ClickFilter(null, null, null, 0, 2 * nowMs);
-        for (long position = 0; position < log.size(); ) {
-            RowSearch.Found<StoredAttempt> page = index.history().search().attempts(any, position, log.size(), limit);
+        for (long position = firstPosition; position < nextPosition(); ) {
+            RowSearch.Found<StoredAttempt> page =
+                    index.history().search().attempts(any, position, nextPosition(), limit);
             found.addAll(page.rows());
             position = page.nextPosition();
         }
@@ -200,6 +211,10 @@ final class CheckedIndex implements AutoCloseable {
         }
     }
 
+    private long nextPosition() {
+        return firstPosition + log.size();
+    }
+
     private KnownClick expectedClick(String id) {
         return lastAttemptsMs.getOrDefault(id, Long.MIN_VALUE) + ClickRules.HORIZON_MS >= nowMs ? known.get(id) : null;
     }
@@ -208,8 +223,8 @@ final class CheckedIndex implements AutoCloseable {
         long ageMs = nowMs - attempt.eventTimeMs();
         boolean valid = ageMs <= ClickRules.MAX_AGE_MS && ageMs >= -ClickRules.MAX_AHEAD_MS;
         Decision decision = !valid ? Decision.INVALID : click == null ? Decision.CLICK : Decision.DUPLICATE;
-        StoredAttempt stored = new StoredAttempt(log.size(), nowMs, attempt, decision);
-        log.add(new ArchivedRows.Row(log.size(), nowMs, attempt));
+        StoredAttempt stored = new StoredAttempt(nextPosition(), nowMs, attempt, decision);
+        log.add(new ArchivedRows.Row(nextPosition(), nowMs, attempt));
         stories.computeIfAbsent(attempt.clickId(), id -> new ArrayList<>()).add(stored);
         if (decision == Decision.CLICK) {
             clicks.put(new ClickKey(attempt.clickId(), attempt.eventTimeMs()), stored);

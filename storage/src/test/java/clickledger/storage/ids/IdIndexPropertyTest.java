@@ -16,6 +16,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class IdIndexPropertyTest {
     private static final long PLENTY = 1 << 30;
 
+    /** Every run soon passes 2^32, which shows a position that is cut to an int. */
+    private static final long FIRST_POSITION = (1L << 32) - 100;
+
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("seeds", 3));
     }
@@ -80,7 +83,7 @@ class IdIndexPropertyTest {
             throws Exception {
         Random random = new Random(seed);
         RandomTraffic traffic = new RandomTraffic(random);
-        try (CheckedIndex checked = new CheckedIndex(settings)) {
+        try (CheckedIndex checked = new CheckedIndex(settings, FIRST_POSITION)) {
             for (int step = 0; step < steps; step++) {
                 boolean pause = random.nextInt(steps) < 2;
                 checked.advance(

@@ -19,6 +19,8 @@ import java.util.StringJoiner;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tries every route with every role. A new route fails this test until the table says who may call it. */
 class RolesTest {
@@ -148,12 +150,13 @@ class RolesTest {
         assertThat(found).containsExactlyInAnyOrderElementsOf(EXPECTED.lines().toList());
     }
 
-    @Test
-    void anAdvertiserIsRefusedEveryOtherAdvertiser() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, OWN_ADVERTISER - 1, OWN_ADVERTISER + 1, OWN_ADVERTISER + (1L << 32)})
+    void anAdvertiserIsRefusedEveryOtherAdvertiser(long other) {
         assertThat(cluster.api().routes())
                 .filteredOn(route -> route.path().contains("{advertiser}"))
                 .isNotEmpty()
-                .allSatisfy(route -> assertThat(call(route, secrets.get(Role.ADVERTISER), OWN_ADVERTISER + 1))
+                .allSatisfy(route -> assertThat(call(route, secrets.get(Role.ADVERTISER), other))
                         .isEqualTo(403));
     }
 

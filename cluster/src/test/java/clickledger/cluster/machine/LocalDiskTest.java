@@ -1,0 +1,99 @@
+package clickledger.cluster.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import clickledger.testkit.DiskTrace;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The real disk keeps the promises of {@link Disk} that the simulated one takes for granted. */
+class LocalDiskTest {
+    private static final byte[] BYTES = {1, 2, 3};
+
+    @TempDir
+    Path root;
+
+    private LocalDisk disk;
+
+    @BeforeEach
+    void createAFile() throws IOException {
+        disk = new LocalDisk(root);
+        disk.replace("a/b/f", new byte[0]);
+    }
+
+    @Test
+    void anAppenderSyncsItsBytesEachTimeAndItsNameOnce() throws IOException {
+        try (Disk.Appender log = disk.append("a/log")) {
+            DiskTrace.Work append = () -> {
+                log.write(BYTES);
+                log.sync();
+            };
+
+            assertThat(DiskTrace.of(root, append)).containsExactly("write a/log", "sync a/log", "sync a");
+            assertThat(DiskTrace.of(root, append)).containsExactly("write a/log", "sync a/log");
+        }
+    }
+
+    @Test
+    void aSmallFileInANewFolderIsSyncedWithItsPath() throws IOException {
+        assertThat(DiskTrace.of(root, () -> disk.replace("c/f", BYTES)))
+                .containsExactly("sync .", "write c/f.draft", "sync c/f.draft", "sync c");
+    }
+
+    @Test
+    void whatAKilledProcessLeftIsSyncedWithItsPath() throws IOException {
+        assertThat(DiskTrace.of(root, () -> disk.sync("a/b/f")))
+                .containsExactly("sync a/b/f", "sync a/b", "sync a", "sync .");
+    }
+
+    @Test
+    void aRenameSyncsTheNewNameBeforeTheOldOnesRemoval() throws IOException {
+        assertThat(DiskTrace.of(root, () -> disk.rename("a/b/f", "c/f")))
+                .containsExactly("sync .", "sync c", "sync a/b");
+    }
+
+    @Test
+    void aDeletionIsSynced() throws IOException {
+        assertThat(DiskTrace.of(root, () -> disk.delete("a/b"))).containsExactly("sync a");
+    }
+
+    /** The flight recorder doesn't show this kind of sync. */
+    @Test
+    void anOverwritersSyncReachesItsFile() throws IOException {
+        Disk.Overwriter file = disk.overwrite("a/b/f");
+        file.sync();
+        file.close();
+
+        assertThatIOException().isThrownBy(file::sync);
+    }
+
+    /** The file is sparse, so it takes no room. */
+    @ParameterizedTest
+    @ValueSource(longs = {1L << 31, 1L << 32})
+    void everyWayToReadReachesOffsetsPastThoseOfAnInt(long offset) throws IOException {
+        try (Disk.Overwriter file = disk.overwrite("a/b/f")) {
+            file.write(offset, BYTES);
+        }
+        CRC32C expected = new CRC32C();
+        expected.update(BYTES);
+        CRC32C crc = new CRC32C();
+        disk.checksum("a/b/f", offset, BYTES.length, crc);
+        byte[] stored = new byte[BYTES.length];
+        try (Disk.Store store = disk.openStore("a/b")) {
+            store.read("f", offset, stored, 0, stored.length);
+        }
+
+        assertThat(disk.sizeBytes("a/b/f")).isEqualTo(offset + BYTES.length);
+        assertThat(disk.read("a/b/f", offset, BYTES.length)).isEqualTo(BYTES);
+        assertThat(disk.readUncached("a/b/f", offset + 1, 100)).containsExactly(2, 3);
+        assertThat(crc.getValue()).isEqualTo(expected.getValue());
+        assertThat(stored).isEqualTo(BYTES);
+    }
+}
