@@ -76,14 +76,14 @@ final class RecountBenchmark {
                 beforeCutMs / 60_000, (System.nanoTime() - startNs) / 1e9, (cpuNs() - startCpuNs) / rowsADay);
     }
 
-    private static long cpuNs() {
+    static long cpuNs() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 
-    private static final class Archives implements LocalArchives {
+    static final class Archives implements LocalArchives {
         private final Path folder;
         private final List<ArchivedSegment> segments;
-        private long throughMs;
+        long throughMs;
 
         Archives(Path folder, List<ArchivedSegment> segments) {
             this.folder = folder;
