@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Three real nodes whose ledgers miscount, in New York over the 25-hour day: the recount must mend the first period,
@@ -174,6 +176,29 @@ class SealAndAuditTest {
         assertThat(verify.out()).contains(LONG_DAY + " verified", "303 clicks", "21 invoices, 4 adjustments");
         assertFails("seal.json of 2027-11-09 doesn't follow", folder.resolve(LONG_DAY), folder.resolve(EMPTY_DAY));
         assertFails("seal.json has the hash", folder.resolve(EMPTY_DAY), "--seal-hash", "00");
+    }
+
+    @Test
+    void exportsThatShareAFolderFetchEachFileOnce(@TempDir Path shared) throws IOException {
+        long fetchedBytes = exportInto(shared, NEXT_DAY) + exportInto(shared, LONG_DAY);
+        Map<Path, Long> sizes = new HashMap<>();
+        List<Path> archived = ForgedExport.files(shared).stream()
+                .filter(file -> file.getParent().getFileName().toString().startsWith("click-"))
+                .toList();
+        for (Path file : archived) {
+            sizes.put(file.getFileName(), Files.size(file));
+        }
+        assertThat(archived.stream().map(Path::getFileName).distinct()).hasSizeLessThan(archived.size());
+        assertThat(fetchedBytes)
+                .isEqualTo(sizes.values().stream().mapToLong(size -> size).sum());
+
+        Path damaged = archived.getLast();
+        Files.delete(damaged);
+        Files.writeString(damaged, "half a fi");
+        assertFails("lists (in " + shared.resolve(NEXT_DAY) + ")", shared);
+        assertThat(exportInto(shared, NEXT_DAY)).isLessThanOrEqualTo(Files.size(damaged));
+        assertThat(clickledger("verify", shared).succeeded().out())
+                .containsSubsequence(LONG_DAY + " verified", NEXT_DAY + " verified");
     }
 
     @Test
@@ -318,6 +343,16 @@ class SealAndAuditTest {
         return shard.kind() == ShardId.Kind.LEDGER
                 ? (context, checkpoint) -> new MiscountingLedger(real.open(context, checkpoint))
                 : real;
+    }
+
+    /** Returns how many bytes of the archive it fetched. */
+    private static long exportInto(Path shared, String day) {
+        Command export =
+                clickledger("export --json --period", day, "--dir", folder.resolve("cluster"), "--into", shared);
+        return JsonMapper.shared()
+                .readTree(export.succeeded().out())
+                .required("fetched_bytes")
+                .asLong();
     }
 
     private static JsonNode period(String day) {

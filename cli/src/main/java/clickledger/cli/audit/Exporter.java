@@ -6,6 +6,7 @@ import clickledger.client.http.Response;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.recount.Hashing;
+import clickledger.recount.audit.ExportFolder;
 import clickledger.recount.audit.ExportWriter;
 import clickledger.recount.audit.SealedPeriod;
 import clickledger.recount.audit.Table;
@@ -20,12 +21,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /** Fetches a sealed period through the HTTP API, a few shards at a time. */
 final class Exporter {
-    record Exported(LocalDate period, String sealHash, int files) {}
+    /** The last two count the archive's files: those that were at hand, and the size of the others. */
+    record Exported(LocalDate period, String sealHash, int files, long reusedFiles, long fetchedBytes) {}
 
     private static final int PARALLEL_SHARDS = 6;
     private static final int MAX_COPIES = 7;
@@ -34,6 +37,8 @@ final class Exporter {
     private final LocalDate period;
     private final String periodPath;
     private final Consumer<ShardId> onExported;
+    private final LongAdder reusedFiles = new LongAdder();
+    private final LongAdder fetchedBytes = new LongAdder();
 
     Exporter(ClickLedgerClient client, LocalDate period, Consumer<ShardId> onExported) {
         this.client = client;
@@ -42,14 +47,15 @@ final class Exporter {
         this.onExported = onExported;
     }
 
-    Exported exportTo(Path folder) throws IOException, InterruptedException {
+    /** Fetches no archive file of which the folder or one of the neighbouring exports has a sound copy. */
+    Exported exportTo(Path path, List<Path> neighbours) throws IOException, InterruptedException {
         Response document = client.request("GET", periodPath + "/seal", null);
         if (document.status() != 200) {
             throw ApiException.of(document);
         }
         SealedPeriod seal = SealedPeriod.parse(document.body());
-        try (ExportWriter writer = new ExportWriter(folder)) {
-            writer.addSeal(document.body());
+        try (ExportFolder folder = new ExportFolder(path, document.body(), neighbours)) {
+            ExportWriter writer = new ExportWriter(folder);
             List<Callable<ShardId>> parts = new ArrayList<>();
             for (int i = 0; i < seal.ledgerShards().size(); i++) {
                 ShardId shard = ShardId.ledger(i);
@@ -57,10 +63,11 @@ final class Exporter {
             }
             for (int i = 0; i < seal.clickShards().size(); i++) {
                 ShardId shard = ShardId.click(i);
-                parts.add(() -> exportArchive(shard, writer));
+                parts.add(() -> exportArchive(shard, folder));
             }
             runAll(parts);
-            return new Exported(period, Hashing.of(document.body()), writer.finish());
+            return new Exported(
+                    period, Hashing.of(document.body()), writer.finish(), reusedFiles.sum(), fetchedBytes.sum());
         }
     }
 
@@ -91,14 +98,18 @@ final class Exporter {
         return shard;
     }
 
-    private ShardId exportArchive(ShardId shard, ExportWriter writer) throws IOException {
+    private ShardId exportArchive(ShardId shard, ExportFolder folder) throws IOException {
         for (JsonNode file :
                 client.list(periodPath + "/archive/" + shard, "files").toList()) {
             String name = file.required("name").stringValue();
-            writer.addArchiveFile(
-                    shard.index(),
-                    name,
-                    download(shard, name, file.required("sha256").stringValue()));
+            String sha256 = file.required("sha256").stringValue();
+            if (folder.reuse(shard + "/" + name, sha256)) {
+                reusedFiles.increment();
+            } else {
+                byte[] content = download(shard, name, sha256);
+                fetchedBytes.add(content.length);
+                folder.add(shard + "/" + name, content);
+            }
         }
         return shard;
     }

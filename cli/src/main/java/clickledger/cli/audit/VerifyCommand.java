@@ -3,11 +3,13 @@ package clickledger.cli.audit;
 import clickledger.cli.api.Output;
 import clickledger.recount.Limits;
 import clickledger.recount.audit.SealedPeriod;
+import clickledger.recount.audit.SharedFolder;
 import clickledger.recount.audit.Verifier;
 import clickledger.recount.audit.Verifier.Verified;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ public final class VerifyCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
             paramLabel = "DIR",
-            description = "Exports of periods that follow each other, oldest first.")
+            description = "Exports of periods that follow each other, oldest first, or a folder that they share.")
     private List<Path> folders;
 
     @Option(
@@ -53,7 +55,11 @@ public final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Limits limits = new Limits(Runtime.getRuntime().availableProcessors(), (long) memoryMib << 20, SPILL_BYTES);
-        List<Verified> periods = new Verifier(limits, scratch).verify(folders, sealHash);
+        List<Path> exports = new ArrayList<>();
+        for (Path folder : folders) {
+            exports.addAll(SharedFolder.exportsAt(folder));
+        }
+        List<Verified> periods = new Verifier(limits, scratch).verify(exports, sealHash);
         output.report(new Report(periods), _ -> periods.forEach(this::print));
         return 0;
     }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -40,21 +42,24 @@ final class Export {
         this.folder = folder;
         readChecksums();
         checkHashes(threads);
-        // A reader's patterns follow links, and a tool may act on a file of any name.
-        try (Stream<Path> paths = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-            paths.filter(path -> !Files.isDirectory(path))
-                    .map(path -> folder.relativize(path).toString())
-                    .filter(name -> !hashes.containsKey(name) && !name.equals(CHECKSUMS))
-                    .findFirst()
-                    .ifPresent(name -> {
-                        throw new BrokenArchiveException(name, "is not listed in " + CHECKSUMS);
-                    });
-        }
+        firstFile(folder, name -> !hashes.containsKey(name)).ifPresent(name -> {
+            throw new BrokenArchiveException(name, "is not listed in " + CHECKSUMS);
+        });
         if (!hashes.containsKey(SEAL)) {
             throw new BrokenArchiveException(SEAL, "is missing");
         }
         seal = SealedPeriod.parse(Files.readAllBytes(folder.resolve(SEAL)));
         checkNames();
+    }
+
+    /** Looks through every file but the list of checksums. A reader's patterns follow links, so this does too. */
+    static Optional<String> firstFile(Path folder, Predicate<String> wanted) throws IOException {
+        try (Stream<Path> paths = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+            return paths.filter(path -> !Files.isDirectory(path))
+                    .map(path -> folder.relativize(path).toString())
+                    .filter(name -> !name.equals(CHECKSUMS) && wanted.test(name))
+                    .findFirst();
+        }
     }
 
     static String emptyFile(SegmentFiles.Kind kind) {

@@ -60,15 +60,17 @@ public final class Verifier {
         SharedFiles shared = new SharedFiles();
         Export previous = null;
         for (Path folder : folders) {
-            Export export = new Export(folder, limits.threads());
             try (Scratch scratch = new Scratch(scratchParent)) {
+                Export export = new Export(folder, limits.threads());
                 verified.add(verify(export, scratch));
                 if (previous != null) {
                     checkFollows(previous, export, scratch);
                 }
                 shared.add(export);
+                previous = export;
+            } catch (BrokenArchiveException broken) {
+                throw folders.size() == 1 ? broken : broken.in(folder);
             }
-            previous = export;
         }
         return verified;
     }

@@ -137,19 +137,29 @@ final class OldVoidsBenchmark {
         Seal.ArchiveCut cut = result.archive();
         long exported = 0;
         for (ArchivedSegment segment : segments) {
-            exported += size(segment.attempts(), cut.attempts(), segment) + size(segment.verdicts(), cut.verdicts(), segment);
+            exported += size(segment.attempts(), cut.attempts(), segment)
+                    + size(segment.verdicts(), cut.verdicts(), segment);
         }
         System.out.printf(
                 "%-5s %,d clicks, %,d voids of earlier days: %.1f s of CPU, %,d MB read, %,d MB in %,d files to export%n",
-                ending, billed.clicks(), result.priorPeriods().voided(), cpuSeconds, read / 1_000_000, exported / 1_000_000, cut.files());
+                ending,
+                billed.clicks(),
+                result.priorPeriods().voided(),
+                cpuSeconds,
+                read / 1_000_000,
+                exported / 1_000_000,
+                cut.files());
     }
 
     private static long size(ArchiveFile file, List<Seal.Segments> ranges, ArchivedSegment segment) {
-        return file != null && ranges.stream().anyMatch(range -> range.holds(segment.number())) ? file.ref().sizeBytes() : 0;
+        return file != null && ranges.stream().anyMatch(range -> range.holds(segment.number()))
+                ? file.ref().sizeBytes()
+                : 0;
     }
 
     /** What the process has read, from the page cache or the disk. */
     private static long bytesRead() throws IOException {
-        return Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).getFirst().replace("rchar: ", ""));
+        return Long.parseLong(
+                Files.readAllLines(Path.of("/proc/self/io")).getFirst().replace("rchar: ", ""));
     }
 }

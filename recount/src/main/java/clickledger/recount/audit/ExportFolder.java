@@ -1,0 +1,166 @@
+package clickledger.recount.audit;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import clickledger.recount.Hashing;
+import clickledger.recount.Scratch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * The folder of an export that is being written. The seal comes first and marks the folder as this export's, so a
+ * later run can finish or mend it. The list of checksums comes last, so an export that was cut short never verifies.
+ * A file takes its name only when it is whole, and is never changed in place, since other exports may link to it.
+ * Different files may be added by different threads.
+ */
+public final class ExportFolder implements AutoCloseable {
+    private static final String WORK = ".unfinished";
+
+    private final Path folder;
+    private final List<Path> neighbours;
+    private final FileChannel lock;
+    private final Scratch scratch;
+    private final SortedMap<String, String> hashes = new ConcurrentSkipListMap<>();
+    private final AtomicLong drafts = new AtomicLong();
+
+    /**
+     * Takes a folder that is new or empty, or that has this seal already.
+     *
+     * @param neighbours other exports, whose files it may take
+     */
+    public ExportFolder(Path folder, byte[] seal, List<Path> neighbours) throws IOException {
+        this.folder = folder;
+        this.neighbours = neighbours;
+        requireOwn(Hashing.of(seal));
+        Path work = Files.createDirectories(folder.resolve(WORK));
+        lock = FileChannel.open(work.resolve("lock"), CREATE, WRITE);
+        if (!tryLock()) {
+            lock.close();
+            throw new IOException("another export is being written to " + folder);
+        }
+        Scratch.deleteLeftovers(work);
+        scratch = new Scratch(work);
+        add(Export.SEAL, seal);
+    }
+
+    /** Takes a sound copy of a file from an earlier run or from a neighbour, and says whether there was one. */
+    public boolean reuse(String name, String sha256) throws IOException {
+        if (isSound(path(name), sha256)) {
+            hashes.put(name, sha256);
+            return true;
+        }
+        for (Path neighbour : neighbours) {
+            Path copy = neighbour.resolve(name);
+            if (isSound(copy, sha256)) {
+                install(link(copy), name, sha256);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public void add(String name, byte[] content) throws IOException {
+        install(Files.write(draft(), content), name, Hashing.of(content));
+    }
+
+    /** Gives a finished {@link #draft} its name. */
+    void add(String name, Path draft) throws IOException {
+        install(draft, name, Hashing.of(draft));
+    }
+
+    /** A new name for a working file or folder. */
+    Path draft() {
+        return scratch.resolve("draft-" + drafts.incrementAndGet());
+    }
+
+    /** Completes the export, and returns how many files it has. */
+    int finish() throws IOException {
+        Optional<String> foreign =
+                Export.firstFile(folder, name -> !hashes.containsKey(name) && !name.startsWith(WORK + "/"));
+        if (foreign.isPresent()) {
+            throw new IOException(
+                    folder.resolve(foreign.get()) + " is no part of the export; move it away, and export again");
+        }
+        add(Export.CHECKSUMS, Files.writeString(draft(), Hashing.list(hashes)));
+        return hashes.size();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (lock) {
+            Scratch.delete(folder.resolve(WORK));
+        }
+    }
+
+    private void requireOwn(String sealHash) throws IOException {
+        Path seal = folder.resolve(Export.SEAL);
+        if (Files.exists(seal)) {
+            if (!Hashing.of(seal).equals(sealHash)) {
+                throw new IOException(seal + " is not this period's seal. Each export needs a folder of its own, "
+                        + "and --into makes one inside a folder that exports share");
+            }
+        } else if (Files.exists(folder)) {
+            try (Stream<Path> present = Files.list(folder)) {
+                if (present.anyMatch(entry -> !entry.endsWith(WORK))) {
+                    throw new IOException(folder + " is not empty, and holds no export of this period");
+                }
+            }
+        }
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            return lock.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
+        }
+    }
+
+    /** A copy that can't be read is as good as none, since the cluster has another. */
+    private static boolean isSound(Path file, String sha256) {
+        try {
+            return Files.isRegularFile(file, NOFOLLOW_LINKS) && Hashing.of(file).equals(sha256);
+        } catch (UncheckedIOException _) {
+            return false;
+        }
+    }
+
+    /** Some file systems have no hard links, and Linux makes none to another user's file. A copy still saves the fetch. */
+    private Path link(Path file) throws IOException {
+        try {
+            return Files.createLink(draft(), file);
+        } catch (FileSystemException _) {
+            return Files.copy(file, draft());
+        }
+    }
+
+    private void install(Path draft, String name, String sha256) throws IOException {
+        try (FileChannel channel = FileChannel.open(draft)) {
+            channel.force(false);
+        }
+        Files.createDirectories(path(name).toAbsolutePath().getParent());
+        Files.move(draft, path(name), ATOMIC_MOVE);
+        hashes.put(name, sha256);
+    }
+
+    private Path path(String name) throws IOException {
+        if (!Export.NAME.matcher(name).matches() && !name.equals(Export.CHECKSUMS)) {
+            throw new IOException("not a name for an exported file: " + name);
+        }
+        return folder.resolve(name);
+    }
+}
