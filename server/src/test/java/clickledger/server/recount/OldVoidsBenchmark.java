@@ -60,7 +60,8 @@ final class OldVoidsBenchmark {
     private OldVoidsBenchmark(Path folder, DiskFileStore store, long rowsADay, Limits limits) {
         this.folder = folder;
         this.store = store;
-        this.segmentRows = (int) Math.ceilDiv(rowsADay, SEGMENTS_A_DAY * VoidedTraffic.BLOCK) * VoidedTraffic.BLOCK;
+        this.segmentRows =
+                (int) Math.ceilDiv(rowsADay, (long) SEGMENTS_A_DAY * VoidedTraffic.BLOCK) * VoidedTraffic.BLOCK;
         this.limits = limits;
     }
 
@@ -95,7 +96,7 @@ final class OldVoidsBenchmark {
     private Day day(int day, boolean voids, boolean probes) {
         Path file = folder.resolve("day-" + day + (voids ? "-voids" : "") + (probes ? "-probes" : "") + ".json");
         if (!Files.exists(file)) {
-            List<VoidedTraffic> traffic = LongStream.range(day * SEGMENTS_A_DAY, (day + 1L) * SEGMENTS_A_DAY)
+            List<VoidedTraffic> traffic = LongStream.range((long) day * SEGMENTS_A_DAY, (day + 1L) * SEGMENTS_A_DAY)
                     .mapToObj(number -> new VoidedTraffic(number, segmentRows, voids, probes))
                     .toList();
             Map<Integer, Bill> bills = new TreeMap<>();
