@@ -13,7 +13,7 @@ record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
     private static final int PIECE_BYTES = 4 << 20;
 
     /** What a read counts for at least, so that many small files are paced too. */
-    private static final int SMALLEST_READ_BYTES = 64 << 10;
+    static final int SMALLEST_READ_BYTES = 64 << 10;
 
     /** It fails if the pace does, or on an error that may pass. */
     CompletableFuture<Boolean> isIntact(FileRef file) {

@@ -104,7 +104,9 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     }
 
     private CompletableFuture<Boolean> tryCopy(int node, FileRef file) {
+        ColdProgress cold = new ColdProgress(services.machine().data(), shard);
         return copy(node, file)
+                .thenCompose(_ -> services.loop().blocking(() -> cold.noteArrival(file)))
                 .thenApply(_ -> true)
                 .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal
                         ? CompletableFuture.completedFuture(false)

@@ -1,36 +1,27 @@
 package clickledger.cluster.host;
 
 import clickledger.core.replica.ShardId;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
 
 /** Counts what has gone wrong on this node, for its {@link HostReport}. Safe for any thread. */
 final class Incidents {
     private long replicaFailures;
     private long repairedFiles;
-    private Set<String> damaged = new TreeSet<>();
-    private Set<String> damagedInThisPass = new TreeSet<>();
+    private final Map<ShardId, List<String>> unrepaired = new HashMap<>();
 
     synchronized void replicaFailed() {
         replicaFailures++;
     }
 
-    synchronized void repaired(ShardId shard, String file) {
+    synchronized void repaired() {
         repairedFiles++;
-        damaged.remove(shard + "/" + file);
-        damagedInThisPass.remove(shard + "/" + file);
     }
 
-    synchronized void cannotRepair(ShardId shard, String file) {
-        damaged.add(shard + "/" + file);
-        damagedInThisPass.add(shard + "/" + file);
-    }
-
-    /** Forgets the damage that a whole pass has not met again, since that file is sound or no longer needed. */
-    synchronized void scrubPassEnded() {
-        damaged = damagedInThisPass;
-        damagedInThisPass = new TreeSet<>();
+    /** All of a replica's files that are damaged now. */
+    synchronized void unrepaired(ShardId shard, List<String> files) {
+        unrepaired.put(shard, files.stream().map(file -> shard + "/" + file).toList());
     }
 
     synchronized HostReport report(
@@ -42,7 +33,7 @@ final class Incidents {
                 clockAgrees,
                 replicaFailures,
                 repairedFiles,
-                List.copyOf(damaged),
+                unrepaired.values().stream().flatMap(List::stream).sorted().toList(),
                 mends,
                 halts);
     }

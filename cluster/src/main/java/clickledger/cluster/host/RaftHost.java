@@ -186,7 +186,7 @@ public final class RaftHost implements ReplicaHost {
         every(1000, this::findLostReplicas);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
         afterEach(200, scrubber::checkSuspects);
-        afterEach(200, scrubber::pass);
+        every(200, scrubber::startPasses);
     }
 
     private HostReport hostReport() {

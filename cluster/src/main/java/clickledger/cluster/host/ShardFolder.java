@@ -8,6 +8,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,10 @@ final class ShardFolder {
         return shard + "/files";
     }
 
+    ShardId shard() {
+        return shard;
+    }
+
     Disk disk() {
         return disk;
     }
@@ -46,6 +51,12 @@ final class ShardFolder {
     @Nullable
     StoredCheckpoint checkpoint() {
         return checkpoint;
+    }
+
+    /** The files that the {@link #checkpoint} names itself, and not through a part. It doesn't wait. */
+    List<FileRef> listedFiles() {
+        StoredCheckpoint known = checkpoint;
+        return known == null ? List.of() : known.files();
     }
 
     Optional<StoredCheckpoint> usable() throws IOException {
@@ -86,6 +97,20 @@ final class ShardFolder {
         return true;
     }
 
+    int checkpointBytes() {
+        return Math.toIntExact(disk.sizeBytes(shard + "/checkpoint"));
+    }
+
+    ScrubProgress readScrubProgress() throws IOException {
+        return SmallFile.readUnlessDamaged(disk, shard + "/scrubbed", FORMAT, ScrubProgress.class)
+                .orElse(ScrubProgress.NONE);
+    }
+
+    Done writeScrubProgress(ScrubProgress progress) throws IOException {
+        SmallFile.write(disk, shard + "/scrubbed", FORMAT, progress);
+        return Done.DONE;
+    }
+
     synchronized void writeCheckpoint(StoredCheckpoint next) throws IOException {
         SmallFile.write(disk, shard + "/checkpoint", FORMAT, next);
         if (isCopying()) {
@@ -114,6 +139,8 @@ final class ShardFolder {
     synchronized void delete() throws IOException {
         deleteCheckpoint();
         disk.delete(shard + "/copying");
+        disk.delete(shard + "/scrubbed");
+        new ColdProgress(disk, shard).delete();
         disk.delete(filesOf(shard));
         if (disk.list(shard.toString()).stream().allMatch(name -> name.endsWith(".draft"))) {
             disk.delete(shard.toString());

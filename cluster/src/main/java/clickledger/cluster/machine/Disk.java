@@ -81,6 +81,11 @@ public interface Disk {
         return false;
     }
 
+    /** When a file was written, by the file system's clock. It is 0 if that is unknown, or the file has moved to a cold folder. */
+    default long writtenAtMs(String path) {
+        return 0;
+    }
+
     /** The size of a file, or -1 if there is none. */
     long sizeBytes(String path);
 

@@ -194,6 +194,12 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public long writtenAtMs(String path) {
+        Path file = resolve(path);
+        return Files.isSymbolicLink(file) ? 0 : file.toFile().lastModified();
+    }
+
+    @Override
     public long sizeBytes(String path) {
         Path file = resolve(path);
         return Files.isRegularFile(file) ? file.toFile().length() : -1;

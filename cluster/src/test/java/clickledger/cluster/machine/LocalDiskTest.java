@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import clickledger.testkit.DiskTrace;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,5 +98,21 @@ class LocalDiskTest {
         assertThat(disk.readUncached("a/b/f", offset + 1, 100)).containsExactly(2, 3);
         assertThat(crc.getValue()).isEqualTo(expected.getValue());
         assertThat(stored).isEqualTo(BYTES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4096, 1 << 20, 3_000_001})
+    void aChecksumCoversExactlyTheBytesOfAFileOrOfWhatALinkLeadsTo(int sizeBytes) throws IOException {
+        byte[] content = new byte[sizeBytes];
+        new Random(2).nextBytes(content);
+        CRC32C expected = new CRC32C();
+        expected.update(content);
+        Files.createSymbolicLink(root.resolve("link"), Files.write(root.resolve("whole"), content));
+
+        for (String path : List.of("whole", "link")) {
+            CRC32C crc = new CRC32C();
+            new LocalDisk(root).checksum(path, 0, sizeBytes, crc);
+            assertThat(crc.getValue()).as(path).isEqualTo(expected.getValue());
+        }
     }
 }

@@ -40,6 +40,15 @@ public record CheckpointPart(int version, byte[] state, List<FileRef> files) {
         return isPart(file) ? read(store, file).files() : List.of();
     }
 
+    /** The files that a part names, for a reader that has its bytes and no store. */
+    public static List<FileRef> namedIn(String name, byte[] content) {
+        MemoryFileStore memory = new MemoryFileStore();
+        try (FileStore.Sink sink = memory.create(name)) {
+            sink.write(content);
+            return namedBy(memory, sink.finish());
+        }
+    }
+
     /** As {@link #namedBy}, but empty if the part is missing or damaged: for those who repair it. */
     public static Optional<List<FileRef>> namedByIfSound(FileStore store, FileRef file) {
         try {

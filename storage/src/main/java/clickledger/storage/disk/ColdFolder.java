@@ -6,6 +6,8 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -57,7 +59,7 @@ public final class ColdFolder implements AutoCloseable {
         String name = coldName(expected);
         try (FileStore.Sink sink = store.create(name)) {
             CRC32C crc = new CRC32C();
-            if (Files.copy(hot, new CheckedOutputStream(sink, crc)) != expected.sizeBytes()
+            if (copy(hot, new CheckedOutputStream(sink, crc)) != expected.sizeBytes()
                     || (int) crc.getValue() != expected.crc32c()) {
                 if (isUnvouched(hot)) {
                     // It may be a sound file of another cluster, which passes every check that a reader makes.
@@ -76,6 +78,15 @@ public final class ColdFolder implements AutoCloseable {
             // The replica has merged the file into another meanwhile.
             Files.delete(link);
             store.delete(name);
+        }
+    }
+
+    /** A file that can never be opened needs a repair too, and must not hold up the others. */
+    private static long copy(Path hot, OutputStream out) throws IOException {
+        try {
+            return Files.copy(hot, out);
+        } catch (AccessDeniedException e) {
+            throw new DamagedFileException(hot.getFileName().toString(), e.toString());
         }
     }
 

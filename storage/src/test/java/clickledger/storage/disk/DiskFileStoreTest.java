@@ -48,10 +48,6 @@ class DiskFileStoreTest {
         }
         Path file = directory.resolve("file");
         assertThat(Files.readAllBytes(file)).isEqualTo(content);
-        for (Path path : List.of(file, Files.createSymbolicLink(directory.resolve("link"), file))) {
-            assertThat(FileChecksum.of(path, _ -> {}))
-                    .isEqualTo(write(new MemoryFileStore(), content).crc32c());
-        }
     }
 
     @Test

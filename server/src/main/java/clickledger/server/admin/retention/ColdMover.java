@@ -1,37 +1,63 @@
 package clickledger.server.admin.retention;
 
+import clickledger.cluster.host.ColdProgress;
+import clickledger.cluster.host.ColdProgress.Position;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.net.ReplicaHost;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FileStore;
-import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.ColdFolder;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Finds a replica's files of old periods, and moves those that are still on the data disk. Its calls block. */
-record ColdMover(ReplicaHost host, Path dataDir, Path coldDir, int firstPeriod) {
+/**
+ * Moves a replica's files of old periods off the data disk. It looks at a file when that becomes old, and again only if a
+ * repair or a copy has brought it back. For one thread, and its calls block.
+ */
+final class ColdMover {
     private static final long TIMEOUT_MS = 10_000;
+
+    private final ReplicaHost host;
+    private final Path dataDir;
+    private final Path coldDir;
+    private final int firstPeriod;
+
+    /** A ledger has only a few files a day, so each start looks at them once. */
+    private final Map<ShardId, Set<FileRef>> seenLedgerFiles = new HashMap<>();
+
+    ColdMover(ReplicaHost host, Path dataDir, Path coldDir, int firstPeriod) {
+        this.host = host;
+        this.dataDir = dataDir;
+        this.coldDir = coldDir;
+        this.firstPeriod = firstPeriod;
+    }
+
+    Path coldDir() {
+        return coldDir;
+    }
 
     /** Returns how many files it moved. */
     int move(ShardId shard, int throughPeriod)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        ColdProgress progress = new ColdProgress(new LocalDisk(dataDir), shard);
         return switch (shard.kind()) {
-            case CLICK -> moveArchive(shard, throughPeriod);
-            case LEDGER -> {
-                Object found =
-                        host.handle(shard, new ListSealedFiles(throughPeriod)).get(TIMEOUT_MS, TimeUnit.MILLISECONDS);
-                yield move(shard, ((ListSealedFiles.Found) found).files());
-            }
+            case CLICK -> moveArchive(progress, throughPeriod);
+            case LEDGER -> moveLedger(progress, throughPeriod);
             case CONTROL -> 0;
         };
     }
@@ -40,28 +66,73 @@ record ColdMover(ReplicaHost host, Path dataDir, Path coldDir, int firstPeriod) 
      * Goes by the manifest's files and needs no running replica. So one that is being rebuilt sheds its old files as they
      * arrive, and needs no room for them all on the data disk.
      */
-    private int moveArchive(ShardId shard, int throughPeriod) throws IOException {
+    private int moveArchive(ColdProgress progress, int throughPeriod) throws IOException {
+        ShardId shard = progress.shard();
+        Position position = positionOf(progress);
         int moved = 0;
-        for (int period = firstPeriod; period <= throughPeriod; period++) {
-            String name = ArchiveNames.ofDay(period);
-            if (Files.exists(host.file(shard, name))) {
-                moved += move(shard, filesOfDay(shard, name));
+        for (String name : progress.arrivals()) {
+            Optional<FileRef> arrived = progress.arrival(name);
+            if (name.endsWith(CheckpointPart.SUFFIX)) {
+                if (name.compareTo(ArchiveNames.ofDay(position.nextPeriod())) < 0) {
+                    moved += move(shard, filesOfDay(shard, name));
+                }
+            } else if (ArchiveNames.segmentOf(name).orElse(Long.MAX_VALUE) < position.endSegment()) {
+                moved += move(shard, arrived.stream().toList());
+            }
+            progress.settle(name);
+        }
+        for (int period = position.nextPeriod(); period <= throughPeriod; period++) {
+            List<FileRef> files = filesOfDay(shard, ArchiveNames.ofDay(period));
+            if (!files.isEmpty()) {
+                moved += move(shard, files);
+                long lastSegment =
+                        ArchiveNames.segmentOf(files.getLast().name()).orElseThrow();
+                progress.write(new Position(period + 1, lastSegment + 1));
             }
         }
         return moved;
     }
 
+    private int moveLedger(ColdProgress progress, int throughPeriod)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        ShardId shard = progress.shard();
+        positionOf(progress);
+        Set<FileRef> seen = seenLedgerFiles.computeIfAbsent(shard, _ -> new HashSet<>());
+        for (String name : progress.arrivals()) {
+            seen.removeIf(file -> file.name().equals(name));
+            progress.settle(name);
+        }
+        Object found = host.handle(shard, new ListSealedFiles(throughPeriod)).get(TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        List<FileRef> old = ((ListSealedFiles.Found) found).files();
+        int moved =
+                move(shard, old.stream().filter(file -> !seen.contains(file)).toList());
+        seenLedgerFiles.put(shard, new HashSet<>(old));
+        return moved;
+    }
+
+    private Position positionOf(ColdProgress progress) throws IOException {
+        Optional<Position> stored = progress.read();
+        if (stored.isPresent()) {
+            return stored.get();
+        }
+        seenLedgerFiles.remove(progress.shard());
+        Position start = new Position(firstPeriod, 0);
+        progress.write(start);
+        return start;
+    }
+
+    /** None for a day that had no rows, or whose manifest has yet to arrive. */
     private List<FileRef> filesOfDay(ShardId shard, String name) throws IOException {
-        MemoryFileStore memory = new MemoryFileStore();
-        try (FileStore.Sink sink = memory.create(name)) {
-            Files.copy(host.file(shard, name), sink);
-            return CheckpointPart.namedBy(memory, sink.finish());
-        } catch (DamagedFileException _) {
+        Path part = host.file(shard, name);
+        try {
+            return Files.exists(part) ? CheckpointPart.namedIn(name, Files.readAllBytes(part)) : List.of();
+        } catch (DamagedFileException | AccessDeniedException _) {
             host.reportDamage(shard, name);
             return List.of();
         }
     }
 
+    /** A file that is damaged stays, and comes up again when its repair has arrived. */
     private int move(ShardId shard, List<FileRef> files) throws IOException {
         List<FileRef> hot = files.stream()
                 .filter(file -> ColdFolder.isDue(host.file(shard, file.name())))

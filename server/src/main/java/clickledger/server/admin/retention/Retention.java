@@ -13,6 +13,8 @@ import clickledger.core.sealing.GetPeriod;
 import clickledger.core.time.GetClusterTime;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -30,12 +32,6 @@ public final class Retention implements AutoCloseable {
     private static final long POLL_MS = 10_000;
     private static final long TIMEOUT_MS = 5000;
 
-    /** A pass looks at every old file, so passes are an hour apart unless something has changed. */
-    private static final int IDLE_POLLS = 360;
-
-    /** A replica may close a day's manifest or merge a run a little after the seal. */
-    private static final int BUSY_POLLS = 12;
-
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("retention").daemon().factory());
     private final ClusterSpec spec;
@@ -44,7 +40,9 @@ public final class Retention implements AutoCloseable {
     private final ReplicaHost host;
     private final ColdMover mover;
     private int throughPeriod;
-    private int quietPolls;
+
+    /** So that a cold folder which stays unwritable fills no log. */
+    private final Set<ShardId> failing = new HashSet<>();
 
     private Retention(NodeConfig config, Shards shards, ReplicaHost host) {
         this.shards = shards;
@@ -74,9 +72,8 @@ public final class Retention implements AutoCloseable {
 
     private void poll() {
         try {
-            boolean changed = advance() || !host.reports().stream().allMatch(ReplicaReport::serving);
-            quietPolls = changed ? 0 : quietPolls + 1;
-            if (throughPeriod >= spec.firstPeriod() && (quietPolls < BUSY_POLLS || quietPolls % IDLE_POLLS == 0)) {
+            advance();
+            if (throughPeriod >= spec.firstPeriod()) {
                 for (ReplicaReport replica : host.reports()) {
                     move(replica.shard());
                 }
@@ -89,25 +86,22 @@ public final class Retention implements AutoCloseable {
         }
     }
 
-    /** Says whether another period has become old. */
-    private boolean advance() throws InterruptedException {
+    private void advance() throws InterruptedException {
         try {
             int old = spec.calendar().firstUncutPeriod(ask(new GetClusterTime()).nowMs() - hotMs) - 1;
             if (old > throughPeriod && ask(new GetPeriod(old)).seal() != null) {
                 throughPeriod = old;
-                return true;
             }
         } catch (ExecutionException e) {
             LOG.debug("the control shard is out of reach, so no further period counts as old", e);
         }
-        return false;
     }
 
     private void move(ShardId shard) throws InterruptedException {
         try {
             int moved = mover.move(shard, throughPeriod);
+            failing.remove(shard);
             if (moved > 0) {
-                quietPolls = 0;
                 LOG.info(
                         "{}: {} files up to {} have moved to {}",
                         shard,
@@ -118,7 +112,9 @@ public final class Retention implements AutoCloseable {
         } catch (ExecutionException | TimeoutException e) {
             LOG.debug("{} doesn't serve, so its files stay for now", shard, e);
         } catch (IOException | RuntimeException e) {
-            LOG.warn("{}: old files can't be moved to {}: {}", shard, mover.coldDir(), e.toString());
+            if (failing.add(shard)) {
+                LOG.warn("{}: old files can't be moved to {}: {}", shard, mover.coldDir(), e.toString());
+            }
         }
     }
 

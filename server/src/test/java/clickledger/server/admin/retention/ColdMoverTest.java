@@ -1,0 +1,167 @@
+package clickledger.server.admin.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.host.ColdProgress;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.net.ReplicaHost;
+import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.ledger.ListSealedFiles;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.DiskFileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ColdMoverTest {
+    private static final ShardId CLICKS = ShardId.click(0);
+    private static final ShardId LEDGER = ShardId.ledger(0);
+    private static final int DAYS = 10;
+
+    private final Host host = new Host();
+    private final Set<String> lookedAt = new TreeSet<>();
+    private final List<String> damaged = new ArrayList<>();
+    private final List<FileRef> statements = new ArrayList<>();
+
+    @TempDir
+    Path data;
+
+    @Test
+    void itLooksOnlyAtTheDayThatHasBecomeOldEvenAfterARestart() throws Exception {
+        for (int day = 0; day < DAYS; day++) {
+            writeDay(day);
+        }
+        assertThat(started().move(CLICKS, DAYS - 2)).isEqualTo(DAYS - 1);
+        lookedAt.clear();
+
+        assertThat(started().move(CLICKS, DAYS - 2)).isZero();
+        assertThat(lookedAt).isEmpty();
+
+        assertThat(started().move(CLICKS, DAYS - 1)).isOne();
+        assertThat(lookedAt).containsExactly(attempts(DAYS - 1), ArchiveNames.ofDay(DAYS - 1));
+    }
+
+    @Test
+    void aDamagedFileHoldsUpNoOtherAndMovesOnceItsRepairHasArrived() throws Exception {
+        writeDay(0);
+        writeDay(1);
+        writeDay(2);
+        Files.write(host.file(CLICKS, attempts(0)), new byte[] {9});
+        assertThat(started().move(CLICKS, 1)).isOne();
+        assertThat(damaged).containsExactly(attempts(0));
+
+        arrive(CLICKS, write(CLICKS, attempts(0)));
+        arrive(CLICKS, write(CLICKS, attempts(2)));
+        lookedAt.clear();
+
+        assertThat(started().move(CLICKS, 1)).isOne();
+        assertThat(lookedAt).containsExactly(attempts(0));
+        assertThat(progress(CLICKS).arrivals()).isEmpty();
+        assertThat(started().move(CLICKS, 2)).isOne();
+    }
+
+    @Test
+    void aDayWhoseManifestArrivesLateIsMovedThen() throws Exception {
+        writeDay(1);
+        assertThat(started().move(CLICKS, 1)).isOne();
+
+        arrive(CLICKS, writeDay(0));
+
+        assertThat(started().move(CLICKS, 1)).isOne();
+        assertThat(host.file(CLICKS, attempts(0))).isSymbolicLink();
+    }
+
+    @Test
+    void aLedgersFileIsLookedAtOnceAndAgainAfterARepair() throws Exception {
+        ColdMover mover = started();
+        statements.add(write(LEDGER, "statement-0"));
+        statements.add(write(LEDGER, "statement-1"));
+        assertThat(mover.move(LEDGER, 1)).isEqualTo(2);
+        lookedAt.clear();
+
+        statements.add(write(LEDGER, "statement-2"));
+        arrive(LEDGER, write(LEDGER, "statement-0"));
+
+        assertThat(mover.move(LEDGER, 2)).isEqualTo(2);
+        assertThat(lookedAt).containsExactly("statement-0", "statement-2");
+    }
+
+    private ColdMover started() {
+        return new ColdMover(host, data, data.resolve("cold"), 0);
+    }
+
+    private ColdProgress progress(ShardId shard) {
+        return new ColdProgress(new LocalDisk(data), shard);
+    }
+
+    private void arrive(ShardId shard, FileRef file) throws Exception {
+        progress(shard).noteArrival(file);
+    }
+
+    private static String attempts(int segment) {
+        return ArchiveNames.of("attempts", CLICKS, segment, "0".repeat(16));
+    }
+
+    private FileRef writeDay(int day) {
+        try (DiskFileStore store = store(CLICKS)) {
+            return CheckpointPart.write(
+                    store, ArchiveNames.ofDay(day), new byte[0], List.of(write(CLICKS, attempts(day))));
+        }
+    }
+
+    private FileRef write(ShardId shard, String name) {
+        try (DiskFileStore store = store(shard);
+                FileStore.Sink sink = store.create(name)) {
+            sink.write(new byte[] {1, 2, 3});
+            return sink.finish();
+        }
+    }
+
+    private DiskFileStore store(ShardId shard) {
+        return new DiskFileStore(data.resolve(shard + "/files"));
+    }
+
+    private final class Host implements ReplicaHost {
+        @Override
+        public CompletableFuture<?> handle(ShardId shard, Request<?> request) {
+            return CompletableFuture.completedFuture(new ListSealedFiles.Found(List.copyOf(statements)));
+        }
+
+        @Override
+        public Path file(ShardId shard, String name) {
+            lookedAt.add(name);
+            return data.resolve(shard + "/files/" + name);
+        }
+
+        @Override
+        public void reportDamage(ShardId shard, String name) {
+            damaged.add(name);
+        }
+
+        @Override
+        public List<ReplicaReport> reports() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<?> handOverLeadership() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<?> stop() {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
