@@ -2,6 +2,7 @@ package clickledger.core.clicks.verdicts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.HexFormat;
@@ -29,7 +30,13 @@ class HistoryCodecTest implements VoidChanges {
         assertThat(history.keys.values())
                 .extracting(key -> key.state)
                 .containsExactly(VerdictKey.State.STANDING, VerdictKey.State.WAITING, VerdictKey.State.WITHDRAWN);
+        assertThat(history.keys.values()).extracting(key -> key.click).containsExactly(CLICK, null, null);
+        assertThat(history.keys.values())
+                .extracting(key -> key.eventTimeMs)
+                .containsExactly(Long.MIN_VALUE, null, null);
         assertThat(history.told.getFirst().click()).isEqualTo(CLICK);
+        assertThat(history.told.getFirst().tookEffect())
+                .isEqualTo(history.told.getFirst().stored());
     }
 
     /** That release stored the same bytes whether or not the click came before the retraction. */
@@ -45,6 +52,11 @@ class HistoryCodecTest implements VoidChanges {
                         new VerdictStory.Flip(true, clicked, 40),
                         new VerdictStory.Flip(false, new Moment(43, STAMP_MS), 43));
         assertThat(story.flips(CLICK.eventTimeMs(), new Moment(44, STAMP_MS))).isEmpty();
+
+        ToldVerdict waited = history.told.getFirst();
+        long lastMs = waited.stored().stampMs() + ClickRules.VOID_WAIT_MS;
+        assertThat(story.flips(CLICK.eventTimeMs(), new Moment(41, lastMs))).hasSize(2);
+        assertThat(story.flips(CLICK.eventTimeMs(), new Moment(41, lastMs + 1))).isEmpty();
     }
 
     @Test

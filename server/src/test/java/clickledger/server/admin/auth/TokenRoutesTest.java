@@ -1,0 +1,164 @@
+package clickledger.server.admin.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.net.Peers;
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.TokenRequests;
+import clickledger.server.http.FakeCluster;
+import clickledger.server.http.TestClient;
+import clickledger.server.http.TestClient.Answer;
+import clickledger.testkit.LoneControl;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** A token's life over HTTP, with the real table behind the routes and the cache. */
+class TokenRoutesTest {
+    private final LoneControl control = new LoneControl(FakeCluster.SPEC);
+    private final FakeCluster cluster = new FakeCluster();
+    private final TestClient admin = cluster.client();
+
+    @BeforeEach
+    void serveTheTable() {
+        cluster.on(TokenRequests.Create.class, (_, request) -> control.ask(request));
+        cluster.on(TokenRequests.Revoke.class, (_, request) -> control.ask(request));
+        cluster.on(TokenRequests.ListTokens.class, (_, request) -> control.ask(request));
+        cluster.on(TokenRequests.ReadChanges.class, (_, request) -> control.ask(request));
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aTokenWorksAsItsAdvertiserUntilItIsRevoked() {
+        JsonNode created = admin.post("/v1/tokens", """
+                {"name": "acme", "role": "advertiser", "advertiser_id": "17"}""").json();
+        TestClient acme = admin.as(created.get("token").asString());
+
+        assertThat(acme.token()).matches("cl_[\\w-]{32}");
+        assertThat(created.hasNonNull("revoked_at")).isFalse();
+        assertThat(acme.get("/v1/whoami").json()).isEqualTo(TestClient.parse("""
+                {"name": "acme", "role": "advertiser", "advertiser_id": "17"}"""));
+        assertThat(acme.get("/v1/advertisers/16/ledger").status()).isEqualTo(403);
+
+        JsonNode revoked = revoke(admin, "acme").json();
+
+        assertThat(revoked.get("revoked_by").asString()).isEqualTo("admin");
+        assertThat(revoked.get("revoked_at")).isEqualTo(revoked.get("created_at"));
+        assertThat(acme.get("/v1/whoami").status()).isEqualTo(401);
+        assertThat(revoke(admin, "acme").json()).isEqualTo(revoked);
+        assertThat(create("acme", "finance").status()).isEqualTo(409);
+    }
+
+    @Test
+    void noTwoTokensShareASecret() {
+        assertThat(secretOf("a", "ingest")).isNotEqualTo(secretOf("b", "ingest"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"name": "a", "role": "advertiser"}                                 | 400 | advertiser_id is needed
+            {"name": "a", "role": "finance", "advertiser_id": "17"}             | 400 | allowed for no other
+            {"name": "admin", "role": "ingest"}                                 | 409 | that creation made
+            {"name": "rule:1", "role": "fraud"}                                 | 400 | name must be
+            {"name": "cl_aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa", "role": "ingest"}   | 400 | looks like a token's secret
+            """)
+    void refusesATokenThatWouldMislead(String body, int status, String detail) {
+        Answer answer = admin.post("/v1/tokens", body);
+
+        assertThat(answer.status()).isEqualTo(status);
+        assertThat(answer.detail()).contains(detail);
+        assertThat(control.entries()).isZero();
+    }
+
+    @Test
+    void theLastOperatorStaysAndItsRefusalIsNotLogged() {
+        secretOf("edge", "ingest");
+        assertThat(revoke(admin, "admin").detail()).contains("the last operator token");
+        assertThat(control.entries()).isOne();
+        assertThat(revoke(admin, "nobody").status()).isEqualTo(404);
+
+        secretOf("former", "operator");
+        TestClient ops = admin.as(secretOf("ops", "operator"));
+        assertThat(revoke(ops, "former").status()).isEqualTo(200);
+        assertThat(revoke(ops, "admin").status()).isEqualTo(200);
+        control.restart();
+
+        assertThat(admin.get("/v1/whoami").status()).isEqualTo(401);
+        assertThat(revoke(ops, "ops").status()).isEqualTo(409);
+        assertThat(names(ops.get("/v1/tokens"))).containsExactly("admin", "edge", "former", "ops");
+    }
+
+    @Test
+    void theAdminTokenOfARestoredClustersPastIsNeitherListedNorTakenForThisOne() {
+        secretOf("ops", "operator");
+        control.ask(new TokenRequests.Revoke("admin", "ops", "00"));
+
+        assertThat(names(admin.get("/v1/tokens"))).containsExactly("ops");
+        assertThat(revoke(admin, "ops").status()).isEqualTo(200);
+    }
+
+    @Test
+    void listsPageByPage() {
+        assertThat(names(admin.get("/v1/tokens"))).isEmpty();
+        List.of("d", "b", "c", "a").forEach(name -> secretOf(name, "ingest"));
+
+        Answer first = admin.get("/v1/tokens?limit=2");
+        Answer second = admin.get(
+                "/v1/tokens?limit=2&cursor=" + first.json().get("next_cursor").asString());
+
+        assertThat(names(first)).containsExactly("a", "b");
+        assertThat(names(second)).containsExactly("c", "d");
+        assertThat(second.json().hasNonNull("next_cursor")).isFalse();
+    }
+
+    @Test
+    void namesTheNodesThatHaveNotHeardOfAChange() {
+        cluster.nodes =
+                List.of(FakeCluster.node(1, Peers.State.READY, true), FakeCluster.node(2, Peers.State.DOWN, false));
+
+        assertThat(create("edge", "ingest").json().get("unreached_nodes").values())
+                .map(JsonNode::asInt)
+                .contains(2);
+    }
+
+    @Test
+    void aRevocationBehindAWholePageOfChangesIsReadToo() {
+        TestClient edge = admin.as(secretOf("edge", "ingest"));
+        for (int i = 0; i < 5000; i++) {
+            control.ask(new TokenRequests.Create("t" + i, Role.INGEST, null, "%064x".formatted(i), "admin"));
+        }
+        assertThat(control.ask(new TokenRequests.ReadChanges(0, true)).more()).isTrue();
+
+        revoke(admin, "edge");
+
+        assertThat(edge.get("/v1/whoami").status()).isEqualTo(401);
+    }
+
+    private Answer create(String name, String role) {
+        return admin.post("/v1/tokens", "{\"name\": \"%s\", \"role\": \"%s\"}".formatted(name, role));
+    }
+
+    private String secretOf(String name, String role) {
+        return create(name, role).json().get("token").asString();
+    }
+
+    private static Answer revoke(TestClient by, String name) {
+        return by.send("DELETE", "/v1/tokens/" + name, new byte[0]).join();
+    }
+
+    private static List<String> names(Answer page) {
+        return page.json()
+                .get("tokens")
+                .valueStream()
+                .map(token -> token.get("name").asString())
+                .toList();
+    }
+}

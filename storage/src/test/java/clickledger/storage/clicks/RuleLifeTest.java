@@ -1,0 +1,315 @@
+package clickledger.storage.clicks;
+
+import static clickledger.core.model.BillingCalendar.DAY_MS;
+import static clickledger.storage.clicks.LoneShard.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.explain.Search;
+import clickledger.core.fraud.Rule;
+import clickledger.core.fraud.Rule.State;
+import clickledger.core.fraud.RuleRequests;
+import clickledger.core.fraud.RuleTerms;
+import clickledger.core.model.Attempt;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.time.SetClock;
+import clickledger.testkit.LoneControl;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The limits and the states of fraud rules, over one real click shard. The simulation covers faults. */
+class RuleLifeTest {
+    private static final long MINUTE_MS = 60_000;
+    private static final long END_MS = START_MS + 10 * DAY_MS;
+
+    private final LoneShard shard = LoneShard.onManualClock();
+
+    /** Answers in the click shard's place, unless it gives null. */
+    private Function<Request<?>, CompletableFuture<?>> interception = _ -> null;
+
+    private final LoneControl control = new LoneControl(shard.spec()) {
+        @Override
+        @SuppressWarnings("unchecked")
+        public <R> CompletableFuture<R> callLeader(ShardId to, Request<R> request, long timeoutMs) {
+            if (to.kind() != ShardId.Kind.CLICK) {
+                return noPeer();
+            }
+            CompletableFuture<R> intercepted = (CompletableFuture<R>) interception.apply(request);
+            return intercepted != null ? intercepted : CompletableFuture.completedFuture(shard.call(request));
+        }
+    };
+
+    private int keys;
+    private int clicks;
+
+    @Test
+    void aRuleWatchesUntilNoValidClickCanMatchAndSaysHowFarItHasChecked() {
+        click(1, START_MS, 2);
+        create(of(1));
+        assertThat(outcome(1)).isEqualTo(new Rule.Outcome(State.WATCHING, 2, BigInteger.valueOf(10), START_MS, null));
+
+        moveTo(START_MS + 1);
+        assertThat(outcome(1).checkedThroughMs()).isEqualTo(START_MS + 1);
+        assertThat(list(2, 1).getFirst().outcome()).isEqualTo(outcome(1));
+
+        moveTo(END_MS + DAY_MS - 1);
+        click(1, END_MS - 1, 1);
+        assertThat(outcome(1).state()).isEqualTo(State.WATCHING);
+        moveTo(END_MS + DAY_MS);
+
+        assertThat(outcome(1).state()).isEqualTo(State.DONE);
+        assertThat(shard.netClicks()).isZero();
+        assertLogsNothingMore();
+    }
+
+    @Test
+    void aRuleThatFindsNothingLogsOnlyTwiceAMinute() {
+        create(of(1));
+        long before = control.entries();
+
+        control.loop().run(2 * MINUTE_MS);
+
+        assertThat(control.entries() - before).isEqualTo(4);
+    }
+
+    @Test
+    void aFormerLeaderLeavesItsRulesAlone() {
+        create(of(1));
+        control.lead(false);
+
+        click(1, START_MS, 1);
+
+        assertThat(shard.netClicks()).isOne();
+        assertLogsNothingMore();
+    }
+
+    @Test
+    void aBurstIsVoidedWholeAndOnceWhenALateClickTakesItOverTheLimit() {
+        create(limited(1, 3));
+        click(1, START_MS, 3);
+        click(1, START_MS + MINUTE_MS, 3);
+        assertThat(shard.netClicks()).isEqualTo(6);
+
+        moveTo(START_MS + DAY_MS);
+        control.restart();
+        click(1, START_MS, 1);
+        assertThat(shard.netClicks()).isEqualTo(3);
+        click(1, START_MS + 1, 1);
+
+        assertThat(shard.netClicks()).isEqualTo(3);
+        assertThat(outcome(1).voidedClicks()).isEqualTo(5);
+    }
+
+    @Test
+    void aRuleReaches59DaysBackAnd30Ahead() {
+        click(1, START_MS, 1);
+        long nowMs = START_MS + 59 * DAY_MS;
+        moveTo(nowMs);
+        for (RuleTerms terms : List.of(between(START_MS - 1, nowMs), between(START_MS, nowMs + 30 * DAY_MS + 1))) {
+            assertThatThrownBy(() -> create(terms)).hasMessageContaining("must be at most");
+            assertThatThrownBy(() -> preview(terms)).hasMessageContaining("must be at most");
+        }
+
+        create(between(START_MS, nowMs + 30 * DAY_MS));
+
+        assertThat(shard.netClicks()).isZero();
+    }
+
+    @Test
+    void aRuleCanBeRetractedFor59DaysAndOnlyOnce() {
+        click(1, START_MS, 1);
+        click(2, START_MS, 2);
+        create(of(1));
+        create(of(2));
+        moveTo(START_MS + 59 * DAY_MS);
+        Rule first = control.ask(new RuleRequests.Retract(1, "first"));
+        moveTo(START_MS + 59 * DAY_MS + 1);
+
+        Rule again = control.ask(new RuleRequests.Retract(1, "second"));
+
+        assertThat(again.retracted()).isEqualTo(first.retracted());
+        assertThat(again.outcome().state()).isEqualTo(State.RETRACTED);
+        assertThatThrownBy(() -> control.ask(new RuleRequests.Retract(2, "first")))
+                .hasMessageContaining("its voids are final");
+        assertThat(shard.netClicks()).isOne();
+    }
+
+    @Test
+    void aRepeatedCreationGivesTheFirstRuleUnlessThatWasRetracted() {
+        control.ask(new RuleRequests.Create("key", of(1), "ann"));
+
+        assertThat(control.ask(new RuleRequests.Create("key", of(2), "bo")).id())
+                .isOne();
+        assertThat(create(of(1)).id()).isOne();
+        assertThat(control.ask(new RuleRequests.Create("bo's", of(1), "bo")).id())
+                .isEqualTo(2);
+        control.ask(new RuleRequests.Retract(1, "ann"));
+        assertThat(create(of(1)).id()).isEqualTo(3);
+    }
+
+    @Test
+    void only32RulesVoidAtOnceAndFourOfThemWithALimit() {
+        control.loop().run(0);
+        control.lead(false);
+        create(of(100));
+        IntStream.rangeClosed(1, 4).forEach(advertiser -> create(limited(advertiser, 5)));
+        assertThatThrownBy(() -> create(limited(5, 5))).hasMessageContaining("4 of them with max_clicks_per_minute");
+        IntStream.rangeClosed(1, 27).forEach(advertiser -> create(of(advertiser)));
+        assertThatThrownBy(() -> create(of(28))).hasMessageContaining("32 may be applying");
+
+        control.ask(new RuleRequests.Retract(2, "ann"));
+
+        assertThat(create(limited(5, 5)).id()).isEqualTo(33);
+    }
+
+    @Test
+    void listsNewestFirstAndKnowsNoOtherRule() {
+        IntStream.rangeClosed(1, 4).forEach(advertiser -> create(of(advertiser)));
+
+        assertThat(list(Long.MAX_VALUE, 2)).map(Rule::id).containsExactly(4L, 3L);
+        assertThat(list(3, 10)).map(Rule::id).containsExactly(2L, 1L);
+        for (long id : List.of(0L, 5L, (1L << 32) + 1)) {
+            assertThatThrownBy(() -> outcome(id)).hasMessage("there is no rule " + id);
+        }
+    }
+
+    @Test
+    void aRuleThatCannotGoOnFailsKeepsItsVoidsAndCanStillBeRetracted() {
+        click(1, START_MS, 1);
+        create(of(1));
+        refuse(Search.SelectClicks.class, Refusal.Code.INVALID);
+        click(1, START_MS, 1);
+
+        assertThat(outcome(1).state()).isEqualTo(State.FAILED);
+        assertThat(outcome(1).problem()).isEqualTo("click-0: it can't");
+        assertThat(shard.netClicks()).isOne();
+        assertLogsNothingMore();
+        assertThat(create(of(1)).id()).isEqualTo(2);
+
+        control.ask(new RuleRequests.Retract(1, "ann"));
+        control.loop().run(2000);
+        assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    @Test
+    void aRuleOutlastsAPassingRefusalAndMissesNoClick() {
+        create(limited(1, 1));
+        refuse(Search.SumClicks.class, Refusal.Code.UNAVAILABLE);
+        click(1, START_MS, 2);
+        assertThat(outcome(1).problem()).isEqualTo("click-0: it can't");
+
+        interception = _ -> null;
+        control.loop().run(2000);
+
+        assertThat(outcome(1)).isEqualTo(new Rule.Outcome(State.WATCHING, 2, BigInteger.valueOf(10), START_MS, null));
+    }
+
+    @Test
+    void aRuleIsNotCalledCheckedWhileItsVoidsAreUnstored() {
+        click(1, START_MS, 1);
+        refuse(StoreVerdicts.class, Refusal.Code.OVERLOADED);
+
+        create(of(1));
+
+        assertThat(outcome(1).state()).isEqualTo(State.APPLYING);
+        assertThat(outcome(1).checkedThroughMs()).isNull();
+    }
+
+    @Test
+    void aPreviewSumsByPeriodWithTheVoidClicksApart() {
+        click(1, START_MS - DAY_MS, 1);
+        click(1, START_MS, 2);
+        click(1, START_MS + MINUTE_MS, 3);
+        shard.store(Samples.voidOf("v", "c1", null), Samples.voidOf("v", "c3", null));
+        int today = shard.spec().calendar().periodOf(START_MS);
+
+        assertThat(preview(between(START_MS - DAY_MS, END_MS)).periods())
+                .containsExactly(
+                        new RuleRequests.PeriodShare(today - 1, 1, BigInteger.valueOf(5), 0),
+                        new RuleRequests.PeriodShare(today, 3, BigInteger.valueOf(15), 2));
+        assertThat(preview(limited(1, 2)).periods())
+                .containsExactly(new RuleRequests.PeriodShare(today, 2, BigInteger.valueOf(10), 1));
+    }
+
+    @Test
+    void twoPreviewsRunAtOnceAndASlowOneGivesUpItsPlace() {
+        click(1, START_MS, 1);
+        control.loop().run(10 * MINUTE_MS);
+        CompletableFuture<Search.End> end = new CompletableFuture<>();
+        interception = request -> request instanceof Search.ReadEnd ? end : null;
+        CompletableFuture<?> slow = control.send(new RuleRequests.Preview(of(1)));
+        control.loop().run(20_000);
+        CompletableFuture<?> inTime = control.send(new RuleRequests.Preview(of(1)));
+        assertThatThrownBy(() -> preview(of(1))).hasMessage("2 previews are running already");
+
+        control.loop().run(RuleRequests.PREVIEW_TIMEOUT_MS - 30_000);
+        end.complete(shard.call(new Search.ReadEnd()));
+
+        assertThatThrownBy(slow::join).hasMessageContaining("takes too long");
+        assertThat(inTime).isCompleted();
+        IntStream.range(0, 3).forEach(_ -> assertThat(preview(of(1)).periods()).hasSize(1));
+    }
+
+    private static RuleTerms of(long advertiserId) {
+        return limited(advertiserId, null);
+    }
+
+    private static RuleTerms limited(long advertiserId, Integer limit) {
+        return new RuleTerms(new ClickFilter(advertiserId, null, null, START_MS, END_MS), limit, null, null);
+    }
+
+    private static RuleTerms between(long fromMs, long toMs) {
+        return new RuleTerms(new ClickFilter(1L, null, null, fromMs, toMs), null, null, null);
+    }
+
+    private Rule create(RuleTerms terms) {
+        Rule rule = control.ask(new RuleRequests.Create("key" + keys++, terms, "ann"));
+        control.loop().run(2000);
+        return rule;
+    }
+
+    private RuleRequests.Touched preview(RuleTerms terms) {
+        return control.ask(new RuleRequests.Preview(terms));
+    }
+
+    private Rule.Outcome outcome(long id) {
+        return control.ask(new RuleRequests.GetRule(id)).outcome();
+    }
+
+    private List<Rule> list(long belowId, int limit) {
+        return control.ask(new RuleRequests.ListRules(belowId, limit)).rules();
+    }
+
+    /** Stores clicks of 5 micros, named c0, c1 and so on, and lets the rules see them. */
+    private void click(long advertiserId, long eventTimeMs, int count) {
+        shard.store(IntStream.range(0, count)
+                .mapToObj(_ -> new Attempt("c" + clicks++, advertiserId, 1, eventTimeMs, 5, null))
+                .toArray(Attempt[]::new));
+        control.loop().run(2000);
+    }
+
+    private void moveTo(long nowMs) {
+        control.ask(new SetClock(nowMs));
+        shard.settle();
+        control.loop().run(2000);
+    }
+
+    private void refuse(Class<?> type, Refusal.Code code) {
+        interception = request ->
+                type.isInstance(request) ? CompletableFuture.failedFuture(new Refusal(code, "it can't")) : null;
+    }
+
+    private void assertLogsNothingMore() {
+        long before = control.entries();
+        control.loop().run(2 * MINUTE_MS);
+        assertThat(control.entries()).isEqualTo(before);
+    }
+}
