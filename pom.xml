@@ -33,6 +33,7 @@
     <test.forks>0.125C</test.forks>
     <duckdb.version>2.0.0.1</duckdb.version>
     <parquet.version>1.18.2</parquet.version>
+    <zstd.version>1.6.0-1</zstd.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
 

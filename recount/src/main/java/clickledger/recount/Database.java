@@ -18,6 +18,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import org.duckdb.DuckDBAppender;
+import org.jspecify.annotations.Nullable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBColumnType;
@@ -149,6 +152,32 @@ public final class Database implements AutoCloseable {
                     .withVectorizedFunction(function)
                     .withVolatile()
                     .register(connection);
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Adds the rows that the source gives to a table. Their values are longs, strings or nulls. */
+    void append(String table, Consumer<Consumer<@Nullable Object[]>> source) {
+        requireRunning();
+        try (DuckDBAppender appender = connection.createAppender(table)) {
+            source.accept(row -> {
+                try {
+                    appender.beginRow();
+                    for (Object value : row) {
+                        switch (value) {
+                            case null -> appender.appendNull();
+                            case Long number -> appender.append(number.longValue());
+                            default -> appender.append((String) value);
+                        }
+                    }
+                    appender.endRow();
+                } catch (SQLException e) {
+                    throw failure(e);
+                }
+            });
+            // Closing would hide a failure.
+            appender.flush();
         } catch (SQLException e) {
             throw failure(e);
         }

@@ -17,6 +17,11 @@ public record PeriodBorders(long startMs, long endMs, long graceMs) {
         return startMs - LEAD_MS;
     }
 
+    /** The recount reads the segments with stamps from here on whole, to find the period's duplicates. */
+    long wholeFromMs() {
+        return firstStampMs() - HORIZON_MS;
+    }
+
     public long previousCutMs() {
         return startMs + graceMs;
     }

@@ -1,5 +1,6 @@
 package clickledger.recount;
 
+import static clickledger.recount.PeriodBorders.DAY_MS;
 import static java.util.stream.Collectors.joining;
 
 import clickledger.recount.SegmentFiles.Kind;
@@ -16,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * Recounts what one click shard's archive bills to one period. It advances in slices of stamps, which add up to the
@@ -53,30 +55,45 @@ public final class PeriodRecount implements AutoCloseable {
 
     private final PeriodBorders borders;
     private final ProvenArchive archive;
+    private final OldRows oldRows;
     private final Limits limits;
     private final Scratch scratch;
     private final SavedRows corrections;
     private final SavedRows findings;
+    private final List<CarriedRows> carried;
     private final SortedMap<Integer, Totals> partitions = new TreeMap<>();
     private Totals priorPeriods = Totals.ZERO;
     private Counts counts = Counts.ZERO;
     private long throughMs;
     private boolean unfinished;
 
+    /** For an archive with {@link OldRows#IN_WHOLE_FILES}. */
+    public PeriodRecount(
+            PeriodBorders borders, ShardShare shard, Function<String, Path> locate, Limits limits, Path scratchParent) {
+        this(borders, shard, locate, limits, scratchParent, OldRows.IN_WHOLE_FILES);
+    }
+
     /**
      * Starts with nothing counted.
      *
-     * @param locate gives the path of an archive file
-     * @param scratchParent where it makes a folder of its own
+     * @param locate gives the path of an archive file or a carried one
+     * @param scratchParent where it makes a folder of its own; on the same disk as any indexes
      */
     public PeriodRecount(
-            PeriodBorders borders, ShardShare shard, Function<String, Path> locate, Limits limits, Path scratchParent) {
+            PeriodBorders borders,
+            ShardShare shard,
+            Function<String, Path> locate,
+            Limits limits,
+            Path scratchParent,
+            OldRows oldRows) {
+        this.oldRows = oldRows;
         this.borders = borders;
         this.archive = new ProvenArchive(shard, locate);
         this.limits = limits;
         this.scratch = new Scratch(scratchParent);
         this.corrections = new SavedRows(scratch.resolve("corrections"), "corrections", 16);
         this.findings = new SavedRows(scratch.resolve("findings"), "(FROM findings ORDER BY position)", 64);
+        this.carried = Stream.of(Kind.values()).map(kind -> new CarriedRows(kind, scratch)).toList();
         this.throughMs = borders.firstStampMs();
     }
 
@@ -104,6 +121,9 @@ public final class PeriodRecount implements AutoCloseable {
                 addChanges(database);
                 corrections.add(database, room().spillBytes());
                 findings.add(database, room().spillBytes());
+                if (oldRows instanceof OldRows.Indexed) {
+                    carried.forEach(rows -> rows.add(database));
+                }
             });
         }
         unfinished = false;
@@ -128,7 +148,29 @@ public final class PeriodRecount implements AutoCloseable {
         return counts;
     }
 
-    /** The SHA-256 of every file that was read, by name. */
+    /** Writes the old rows that it has looked up, for {@link OldRows.Carried}. Call it at the end. */
+    public List<CarriedRows.File> writeCarriedRows() {
+        requireSound();
+        try (Database database = open(throughMs, throughMs, room())) {
+            return carried.stream().flatMap(rows -> rows.write(database).stream()).toList();
+        }
+    }
+
+    /**
+     * Indexes the days that the next period no longer reads whole, while their files are likely to be in memory. It does
+     * nothing until it has counted to their end.
+     */
+    public void indexForNextPeriod() {
+        long firstDay = Math.floorDiv(borders.wholeFromMs() - 1, DAY_MS) + 1;
+        long lastDay = Math.floorDiv(borders.wholeFromMs() - 1 + borders.endMs() - borders.startMs(), DAY_MS);
+        if (oldRows instanceof OldRows.Indexed(Path folder) && throughMs >= (lastDay + 1) * DAY_MS) {
+            try (Database database = open(throughMs, throughMs, room())) {
+                new DayIndexes(folder, database, archive, scratch, limits).moveOn(firstDay, lastDay);
+            }
+        }
+    }
+
+    /** The SHA-256 of every file that was read whole, by name. */
     public SortedMap<String, String> filesRead() {
         return Collections.unmodifiableSortedMap(archive.hashesRead());
     }
@@ -213,7 +255,7 @@ public final class PeriodRecount implements AutoCloseable {
     private boolean hasRowsFrom(long fromMs) {
         return fromMs < throughMs
                 && !(attemptsFrom(fromMs).isEmpty()
-                        && archive.overlapping(Kind.VERDICTS, fromMs - PeriodBorders.DAY_MS, throughMs - 1)
+                        && archive.overlapping(Kind.VERDICTS, fromMs - DAY_MS, throughMs - 1)
                                 .isEmpty());
     }
 
@@ -231,7 +273,7 @@ public final class PeriodRecount implements AutoCloseable {
         Counts found = null;
         try (Database database = open(fromMs, toMs, room)) {
             try {
-                SliceRecount slice = new SliceRecount(database, archive, room, ids, borders.endMs(), fromMs, toMs);
+                SliceRecount slice = new SliceRecount(database, archive, oldRows(database, ids), room, ids, borders.endMs(), fromMs, toMs);
                 parts = room.passesOver(slice.findSuspects());
                 if (parts <= 1 || ids.isNarrow()) {
                     found = slice.judgeSuspects();
@@ -255,6 +297,19 @@ public final class PeriodRecount implements AutoCloseable {
             // One more, since the parts are not exactly equal.
             ids.split(parts + 1).forEach(part -> pass(fromMs, toMs, part, into));
         }
+    }
+
+    private OldRowSource oldRows(Database database, HashSlice ids) {
+        return switch (oldRows) {
+            case OldRows.Carried files -> new OldRowSource.FromCarried(database, archive, files);
+            case OldRows.Indexed(Path folder) ->
+                new OldRowFinder(
+                        database,
+                        archive,
+                        new DayIndexes(folder, database, archive, scratch, limits),
+                        ids,
+                        borders.wholeFromMs());
+        };
     }
 
     private void addChanges(Database database) {

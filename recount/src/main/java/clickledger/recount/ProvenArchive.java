@@ -2,7 +2,9 @@ package clickledger.recount;
 
 import clickledger.recount.SegmentFiles.Kind;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +16,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
-/** One click shard's archive. It hands out no file before it has checked its hash, and remembers which it gave. */
+/** One click shard's archive. It hands out no whole file before it has checked its hash, and remembers which it gave. */
 final class ProvenArchive {
     private record Contents(long rows, long positionsHash, long firstStampMs, long lastStampMs) {
         private static final long PRIME = 2_147_483_647;
@@ -39,6 +41,7 @@ final class ProvenArchive {
 
     private final Function<String, Path> locate;
     private final SortedMap<String, String> hashesRead = new TreeMap<>();
+    private final Set<String> checked = new HashSet<>();
     private final ShardShare shard;
     private final SortedMap<Long, Long> provenDigests = new TreeMap<>();
     private LongFunction<List<SegmentFiles>> manifest = _ -> List.of();
@@ -62,19 +65,36 @@ final class ProvenArchive {
 
     /** SQL for the rows of one kind in the given segments. */
     String table(Kind kind, Collection<SegmentFiles> of) {
-        List<Path> paths = new ArrayList<>();
-        for (SegmentFiles segment : of) {
-            SegmentFiles.File file = segment.file(kind);
-            if (file != null) {
-                Path path = locate.apply(file.name());
-                if (!hashesRead.containsKey(file.name())) {
-                    Hashing.check(path, file.sha256());
-                    hashesRead.put(file.name(), file.sha256());
-                }
-                paths.add(path);
-            }
-        }
+        files(kind, of).forEach(file -> hashesRead.put(file.name(), file.sha256()));
+        return unlistedTable(kind, of);
+    }
+
+    /** The same for files that are not to be among those that were read, since what matters of them is carried. */
+    String unlistedTable(Kind kind, Collection<SegmentFiles> of) {
+        List<Path> paths = files(kind, of).map(this::checked).toList();
         return paths.isEmpty() ? kind.noRows() : Database.parquet(paths, kind == Kind.VERDICTS);
+    }
+
+    String carriedTable(SegmentFiles.File file) {
+        return Database.parquet(List.of(checked(file)));
+    }
+
+    /** For a few rows of an old file. Their pages' checksums stand in for the file's hash. */
+    PageReader pages(SegmentFiles.File file) {
+        return new PageReader(file.name(), locate.apply(file.name()));
+    }
+
+    private static Stream<SegmentFiles.File> files(Kind kind, Collection<SegmentFiles> of) {
+        return of.stream().flatMap(segment -> Stream.ofNullable(segment.file(kind)));
+    }
+
+    private Path checked(SegmentFiles.File file) {
+        Path path = locate.apply(file.name());
+        if (!checked.contains(file.name())) {
+            Hashing.check(path, file.sha256());
+            checked.add(file.name());
+        }
+        return path;
     }
 
     /**

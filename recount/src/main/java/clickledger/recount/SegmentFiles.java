@@ -48,6 +48,14 @@ public record SegmentFiles(
             return name().toLowerCase(Locale.ROOT);
         }
 
+        /** The columns that the rules read. */
+        List<String> judgedColumns() {
+            return List.of((this == ATTEMPTS
+                            ? "position stamp_ms click_id advertiser_id ad_id event_time_ms cost_micros"
+                            : "position stamp_ms verdict_id click_id action event_time_ms advertiser_id rules_version")
+                    .split(" "));
+        }
+
         /** SQL for an empty table with the columns of such a file. */
         public String noRows() {
             return "(SELECT 0::BIGINT AS position, 0::BIGINT AS stamp_ms, '' AS click_id, 0::BIGINT AS event_time_ms, "

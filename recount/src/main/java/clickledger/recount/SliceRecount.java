@@ -4,13 +4,14 @@ import static clickledger.recount.PeriodBorders.DAY_MS;
 
 import clickledger.recount.SegmentFiles.Kind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
  * Finds the duplicates, voids and reinstatements that one slice of stamps bills to the period, for one range of ids,
- * and leaves them in the table {@code corrections}. It reads older files only where a row that it has already found points to them.
+ * and leaves them in the table {@code corrections}. It reads older rows only where a row that it has already found points to them.
  */
 final class SliceRecount {
     /** Each range scans all gathered rows, unless they are sorted so that it can skip those of the others. */
@@ -18,6 +19,7 @@ final class SliceRecount {
 
     private final Database database;
     private final ProvenArchive archive;
+    private final OldRowSource old;
     private final Limits limits;
     private final HashSlice ids;
     private final long endMs;
@@ -25,10 +27,12 @@ final class SliceRecount {
     private final long lastMs;
     private final Set<SegmentFiles> attemptsLoaded = new LinkedHashSet<>();
     private final Set<SegmentFiles> verdictsLoaded = new LinkedHashSet<>();
+    private int batches;
 
     SliceRecount(
             Database database,
             ProvenArchive archive,
+            OldRowSource old,
             Limits limits,
             HashSlice ids,
             long endMs,
@@ -37,6 +41,7 @@ final class SliceRecount {
         this.ids = ids;
         this.database = database;
         this.archive = archive;
+        this.old = old;
         this.limits = limits;
         this.endMs = endMs;
         this.fromMs = fromMs;
@@ -84,11 +89,12 @@ final class SliceRecount {
     private void loadUntilSettled() {
         boolean judged = database.number("SELECT count(*) FROM judged") > 0;
         for (boolean loadedMore = true; loadedMore; ) {
-            loadedMore = loadAttempts("needed-attempts");
+            database.set("followed", "attempt_history");
+            loadedMore = loadNeeded(
+                    Kind.ATTEMPTS, Database.script("needed-repeats") + "UNION ALL\n" + Database.script("needed-attempts"));
             if (judged) {
-                long firstMs = database.number(Database.script("needed-verdicts"));
-                loadedMore |= load(Kind.VERDICTS, archive.overlapping(Kind.VERDICTS, firstMs, lastMs));
-                loadedMore = loadedMore || loadAttempts("needed-neighbours");
+                loadedMore |= loadNeeded(Kind.VERDICTS, Database.script("needed-verdicts"));
+                loadedMore = loadedMore || loadNeeded(Kind.ATTEMPTS, Database.script("needed-neighbours"));
             }
         }
     }
@@ -98,23 +104,48 @@ final class SliceRecount {
         if (database.number("SELECT count(*) FROM delicate") > 0) {
             database.set("of_ids", "delicate");
             database.set("thinned", false);
-            database.set("verdicts", archive.table(Kind.VERDICTS, verdictsLoaded));
+            database.set("verdicts", withOld(Kind.VERDICTS, verdictsLoaded));
             database.execute(Database.script("load-verdicts"));
         }
     }
 
-    /** Gathers from the ranges of stamps that the script gives. */
-    private boolean loadAttempts(String script) {
-        List<SegmentFiles> needed = new ArrayList<>();
+    /** Gathers what a query gives as ids and ranges of stamps, and says whether it found any row. */
+    private boolean loadNeeded(Kind kind, String needs) {
+        defineNeeds(needs);
+        Set<SegmentFiles> whole = new LinkedHashSet<>();
+        database.set("whole_from_ms", old.wholeFromMs());
         database.query(
-                Database.script(script),
-                row -> needed.addAll(
-                        archive.overlapping(Kind.ATTEMPTS, row.getLong(1), Math.min(row.getLong(2), lastMs))));
-        return load(Kind.ATTEMPTS, needed);
+                """
+                SELECT min(from_ms), max(last_ms)
+                FROM (SELECT greatest(first_ms, ${whole_from_ms}) AS from_ms, last_ms FROM needs)
+                GROUP BY from_ms // 3600000
+                """,
+                row -> whole.addAll(archive.overlapping(kind, row.getLong(1), Math.min(row.getLong(2), lastMs))));
+        boolean foundOld = loadOld(kind);
+        return load(kind, whole) || foundOld;
+    }
+
+    private boolean loadOld(Kind kind) {
+        int firstBatch = ++batches;
+        if (!old.fetch(kind, firstBatch)) {
+            return false;
+        }
+        // A chain of retries takes a step for each day, so it is followed without a look at the other rows.
+        for (boolean found = kind == Kind.ATTEMPTS; found; found = old.fetch(kind, ++batches)) {
+            database.set(
+                    "followed", "(SELECT *, hash_of(click_id) AS id_hash FROM old_attempts WHERE batch = " + batches + ")");
+            defineNeeds(Database.script("needed-repeats"));
+        }
+        gather(kind, "(FROM old_" + kind.label() + " WHERE batch >= " + firstBatch + ")");
+        return true;
+    }
+
+    private void defineNeeds(String query) {
+        database.execute("CREATE OR REPLACE VIEW needs AS\n" + query);
     }
 
     /** Gathers the suspects' rows from those of the files that were not read yet, and says whether it found any. */
-    private boolean load(Kind kind, List<SegmentFiles> segments) {
+    private boolean load(Kind kind, Collection<SegmentFiles> segments) {
         Set<SegmentFiles> loaded = kind == Kind.ATTEMPTS ? attemptsLoaded : verdictsLoaded;
         List<SegmentFiles> unread = new ArrayList<>();
         for (SegmentFiles segment : segments) {
@@ -126,18 +157,26 @@ final class SliceRecount {
             return false;
         }
         long before = historyRows();
+        gather(kind, archive.table(kind, unread));
+        return historyRows() > before;
+    }
+
+    private void gather(Kind kind, String newRows) {
         if (kind == Kind.VERDICTS) {
-            database.set("verdicts", archive.table(kind, unread));
+            database.set("verdicts", newRows);
             database.execute(Database.script("load-verdicts"));
         } else if (ids.isNarrow()) {
             // One id may have more attempts than fit anywhere, so they stay in their files.
-            database.set("attempts", archive.table(kind, loaded));
+            database.set("attempts", withOld(kind, attemptsLoaded));
             database.execute("CREATE OR REPLACE VIEW attempt_history AS " + Database.script("load-attempts"));
         } else {
-            database.set("attempts", archive.table(kind, unread));
+            database.set("attempts", newRows);
             database.execute("INSERT INTO attempt_history " + Database.script("load-attempts"));
         }
-        return historyRows() > before;
+    }
+
+    private String withOld(Kind kind, Collection<SegmentFiles> segments) {
+        return "(FROM " + archive.table(kind, segments) + " UNION ALL BY NAME FROM old_" + kind.label() + ")";
     }
 
     /** Applies the rules to the gathered rows. */

@@ -5,13 +5,12 @@ WITH firsts AS (
         arg_min(event_time_ms, position) AS event_time_ms, arg_min(advertiser_id, position) AS advertiser_id
     FROM attempt_history
     WHERE id_hash IN (FROM judged)
-    GROUP BY click_id),
-needs (first_ms, last_ms) AS (
-    SELECT event_time_ms - horizon_ms() - lead_ms(), least(event_time_ms + horizon_ms() + day_ms(), stamp_ms)
-    FROM (
-        FROM verdict_history
-        WHERE is_void AND version > 1
-            AND event_time_ms BETWEEN stamp_ms - reach_ms() - 2 * horizon_ms() AND stamp_ms + lead_ms() + horizon_ms()) v
-    ANTI JOIN firsts c ON v.click_id = c.click_id AND v.event_time_ms = c.event_time_ms AND c.position < v.position
-        AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id))
-SELECT min(first_ms), max(last_ms) FROM needs GROUP BY first_ms // 3600000
+    GROUP BY click_id)
+SELECT id_hash, click_id, event_time_ms - horizon_ms() - lead_ms() AS first_ms,
+    least(event_time_ms + horizon_ms() + day_ms(), stamp_ms) AS last_ms, true AS is_whole
+FROM (
+    FROM verdict_history
+    WHERE is_void AND version > 1
+        AND event_time_ms BETWEEN stamp_ms - reach_ms() - 2 * horizon_ms() AND stamp_ms + lead_ms() + horizon_ms()) v
+ANTI JOIN firsts c ON v.click_id = c.click_id AND v.event_time_ms = c.event_time_ms AND c.position < v.position
+    AND may_name(v.stamp_ms, v.advertiser_id, c.event_time_ms, c.advertiser_id)

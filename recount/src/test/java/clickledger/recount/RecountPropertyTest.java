@@ -16,6 +16,9 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashSet;
+import clickledger.recount.SegmentFiles.Kind;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,17 +69,11 @@ class RecountPropertyTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void agreesWithTheModel(int seed) throws IOException {
-        random = new Random(seed * 7919L);
-        LocalDate period = PERIODS.get(seed % PERIODS.size());
-        PeriodBorders borders =
-                new PeriodBorders(startMs(period), startMs(period.plusDays(1)), GRACES_MS[seed % GRACES_MS.length]);
+        LocalDate period = period(seed);
+        PeriodBorders borders = borders(seed);
         // With many ids every border is met. With few, a file is read only if the right row asks for it.
         boolean many = seed % 2 == 0 || seed % 7 == 0;
-        List<Row> log = new ArrayList<>();
-        for (int id = 0; id < (many ? 3000 : 8); id++) {
-            log.addAll(story("c" + id, borders));
-        }
-        log.sort(Comparator.comparingLong(Row::stampMs));
+        List<Row> log = log(seed, many ? 3000 : 8);
         List<SegmentFiles> manifest = TestArchive.write(log, folder, () -> 1 + random.nextInt(many ? 1500 : 1));
         Model model = new Model(log, NEW_YORK, borders.graceMs());
 
@@ -93,11 +90,94 @@ class RecountPropertyTest {
             recount.advance(_ -> manifest, Long.MAX_VALUE);
             assertThat(recount.counts()).isEqualTo(model.counts(period));
             assertBills(recount, model.windows(period), borders);
-            assertThat(totalByTheManual(recount.filesRead().keySet(), borders))
-                    .isEqualTo(model.windows(period).values().stream()
-                            .map(sums -> new Sums(sums.clicks(), 0, sums.costMicros()))
-                            .reduce(new Sums(0, 0, 0), Sums::plus));
+            assertThat(totalByTheManual(recount.filesRead().keySet(), borders)).isEqualTo(total(model, period));
         }
+    }
+
+    static IntStream seedsOfLookups() {
+        return IntStream.range(0, Integer.getInteger("recount.seeds", 4));
+    }
+
+    /** Each id gets only the old rows that its own rows ask for. Then those alone must do for an auditor. */
+    @ParameterizedTest
+    @MethodSource("seedsOfLookups")
+    void looksUpTheOldRowsThatAnExportNeeds(int seed) throws IOException {
+        LocalDate period = period(seed);
+        PeriodBorders borders = borders(seed);
+        List<Row> log = log(seed, 3000);
+        List<SegmentFiles> manifest = StoredArchive.write(log, folder, () -> 1 + random.nextInt(600));
+        Model model = new Model(log, NEW_YORK, borders.graceMs());
+        // With no room for indexes it scans the old days.
+        Limits limits = new Limits(1, 256 << 20, 256 << 20, 3_000_000, seed % 4 == 3 ? Long.MAX_VALUE / 2 : 0);
+        Map<Kind, SegmentFiles.File> carried = new EnumMap<>(Kind.class);
+        Set<String> exported = new HashSet<>();
+        try (PeriodRecount recount = new PeriodRecount(
+                borders,
+                TestArchive.ONLY_SHARD,
+                folder::resolve,
+                limits,
+                folder,
+                new OldRows.Indexed(folder.resolve("index")))) {
+            if (random.nextBoolean()) {
+                recount.advance(_ -> manifest, anchor(borders));
+            }
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
+
+            assertThat(recount.counts()).isEqualTo(model.counts(period));
+            assertBills(recount, model.windows(period), borders);
+            exported.addAll(recount.filesRead().keySet());
+            for (CarriedRows.File file : recount.writeCarriedRows()) {
+                String name = file.kind().label() + "-carried.parquet";
+                Files.copy(file.path(), folder.resolve(name));
+                carried.put(file.kind(), new SegmentFiles.File(name, file.sha256()));
+            }
+        }
+        List<SegmentFiles> recent = manifest.stream()
+                .filter(segment -> segment.lastStampMs() >= borders.wholeFromMs())
+                .toList();
+        assertThat(exported)
+                .isSubsetOf(recent.stream()
+                        .flatMap(segment -> segment.files().stream().map(SegmentFiles.File::name))
+                        .toList());
+        try (PeriodRecount audit = new PeriodRecount(
+                borders,
+                TestArchive.ONLY_SHARD,
+                folder::resolve,
+                limits,
+                folder,
+                new OldRows.Carried(carried.get(Kind.ATTEMPTS), carried.get(Kind.VERDICTS)))) {
+            audit.advance(_ -> recent, Long.MAX_VALUE);
+
+            assertThat(audit.counts()).isEqualTo(model.counts(period));
+            assertBills(audit, model.windows(period), borders);
+        }
+        carried.values().forEach(file -> exported.add(file.name()));
+        assertThat(totalByTheManual(exported, borders)).isEqualTo(total(model, period));
+    }
+
+    private static LocalDate period(int seed) {
+        return PERIODS.get(seed % PERIODS.size());
+    }
+
+    private static PeriodBorders borders(int seed) {
+        return new PeriodBorders(
+                startMs(period(seed)), startMs(period(seed).plusDays(1)), GRACES_MS[seed % GRACES_MS.length]);
+    }
+
+    private List<Row> log(int seed, int ids) {
+        random = new Random(seed * 7919L);
+        List<Row> log = new ArrayList<>();
+        for (int id = 0; id < ids; id++) {
+            log.addAll(story("c" + id, borders(seed)));
+        }
+        log.sort(Comparator.comparingLong(Row::stampMs));
+        return log;
+    }
+
+    private static Sums total(Model model, LocalDate period) {
+        return model.windows(period).values().stream()
+                .map(sums -> new Sums(sums.clicks(), 0, sums.costMicros()))
+                .reduce(new Sums(0, 0, 0), Sums::plus);
     }
 
     /** Runs the SQL of docs/audit.md on no more files than an export would hold. */

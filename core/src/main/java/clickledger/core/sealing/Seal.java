@@ -1,6 +1,7 @@
 package clickledger.core.sealing;
 
 import clickledger.core.backup.Gap;
+import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import java.math.BigInteger;
@@ -49,6 +50,7 @@ public record Seal(
      * @param attempts the segments whose file of attempts, if they have one, is in that list
      * @param verdicts the same for verdicts
      * @param rowsDigest the sum of the digests of the period's own segments, from the position {@code rowsDigestFrom} on
+     * @param carried the older rows that it looked up, in files that are not in that list
      */
     public record ArchiveCut(
             long cutPosition,
@@ -57,7 +59,8 @@ public record Seal(
             List<Segments> attempts,
             List<Segments> verdicts,
             @Since(1) @Nullable Long rowsDigestFrom,
-            @Since(1) @Nullable Long rowsDigest) {}
+            @Since(1) @Nullable Long rowsDigest,
+            @Since(1) @Nullable List<CarriedFile> carried) {}
 
     /** A range of segment numbers, both ends included. */
     public record Segments(long first, long last) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.backup.Gap;
 import clickledger.core.io.Sha256;
+import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import java.util.HexFormat;
@@ -51,6 +52,9 @@ public final class SealDocument {
                 shard.put("rows_digest_from", cut.rowsDigestFrom())
                         .put("rows_digest", HexFormat.of().toHexDigits(cut.rowsDigest()));
             }
+            if (cut.carried() != null) {
+                writeCarried(shard.putArray("carried"), cut.carried());
+            }
         }
         ArrayNode ledgers = document.putArray("ledger_shards");
         for (Seal.LedgerClose close : seal.ledgers()) {
@@ -92,6 +96,13 @@ public final class SealDocument {
                 .put("complete_through_ms", gap.completeThroughMs())
                 .put("accepted_by", gap.acceptedBy())
                 .put("accepted_at_ms", gap.acceptedAtMs()));
+    }
+
+    private static void writeCarried(ArrayNode into, List<CarriedFile> files) {
+        files.forEach(file -> into.addObject()
+                .put("name", file.ref().name())
+                .put("sha256", file.sha256())
+                .put("rows", file.rows()));
     }
 
     private static void writeRanges(ArrayNode into, List<Seal.Segments> ranges) {

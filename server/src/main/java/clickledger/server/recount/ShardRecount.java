@@ -102,7 +102,7 @@ final class ShardRecount implements AutoCloseable {
                         segmentsRead(SegmentFiles.Kind.ATTEMPTS),
                         segmentsRead(SegmentFiles.Kind.VERDICTS),
                         digestsFrom,
-                        recount.rowsDigest(digestsFrom)));
+                        recount.rowsDigest(digestsFrom), List.of()));
     }
 
     Recounting.Buckets buckets(Sealing.SumBuckets request) {

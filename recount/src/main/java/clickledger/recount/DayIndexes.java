@@ -1,0 +1,138 @@
+package clickledger.recount;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.stream.Collectors.joining;
+
+import clickledger.recount.SegmentFiles.Kind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A folder with an {@link IndexFile} for each {@link ArchiveDay}. It is a cache: each is made from files whose SHA-256 was
+ * checked, and named after those hashes, so one that is lost or was made from another archive costs only time.
+ */
+final class DayIndexes {
+    /** A retraction reaches a void of 60 days before, and that a click of 60 days before it. */
+    private static final int ATTEMPTS_KEPT_DAYS = 125;
+
+    /** That click's verdicts may repeat those of two months before. */
+    private static final int VERDICTS_KEPT_DAYS = 190;
+
+    private static final int MAX_BYTES_PER_KEY = 8;
+    private static final int BYTES_TO_SORT_A_KEY = 32;
+    private static final Pattern NAME = Pattern.compile("(attempts|verdicts)-([-0-9]{10})-\\p{XDigit}+\\.index");
+
+    private final Path folder;
+    private final ProvenArchive archive;
+    private final Scratch scratch;
+    private final Limits limits;
+    private final Database database;
+    private final long hashSample;
+
+    /** @param scratch on the folder's disk */
+    DayIndexes(Path folder, Database database, ProvenArchive archive, Scratch scratch, Limits limits) {
+        this.folder = folder;
+        this.database = database;
+        this.archive = archive;
+        this.scratch = scratch;
+        this.limits = limits;
+        // It goes into the names, in case another DuckDB hashes ids in another way.
+        this.hashSample = database.number("SELECT xor(hash_of('short'), hash_of(repeat('and long', 9)))");
+    }
+
+    /** Makes it if need be. Empty if the disk has no room for it. */
+    Optional<Path> of(ArchiveDay day) {
+        String sources = day.segments().stream()
+                .map(segment -> day.file(segment).sha256())
+                .collect(joining(" ", hashSample + " ", ""));
+        Path path = folder.resolve("%s-%s-%s.index"
+                .formatted(
+                        day.kind().label(),
+                        LocalDate.ofEpochDay(day.number()),
+                        Hashing.of(sources).substring(0, 32)));
+        return Files.exists(path) || make(day, path) ? Optional.of(path) : Optional.empty();
+    }
+
+    /** Makes the indexes of a range of days, both ends included, and deletes those that have gone out of reach by then. */
+    void moveOn(long firstDay, long lastDay) {
+        deleteOutOfReach(lastDay);
+        for (long number = firstDay; number <= lastDay; number++) {
+            for (Kind kind : Kind.values()) {
+                ArchiveDay day = ArchiveDay.of(archive, kind, number);
+                if (!day.segments().isEmpty()) {
+                    var _ = of(day);
+                }
+            }
+        }
+    }
+
+    private boolean make(ArchiveDay day, Path path) {
+        if (scratch.freeBytes() - limits.reserveBytes() < 2 * MAX_BYTES_PER_KEY * day.slots()) {
+            return false;
+        }
+        Path draft = scratch.resolve("index");
+        try {
+            Files.deleteIfExists(draft);
+            try (IndexFile.Writer writer = new IndexFile.Writer(draft)) {
+                write(day, writer);
+                writer.finish();
+            }
+            Files.createDirectories(folder);
+            Files.move(draft, path, ATOMIC_MOVE);
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't write " + path, e);
+        }
+    }
+
+    private void write(ArchiveDay day, IndexFile.Writer writer) throws IOException {
+        database.set("rows", archive.unlistedTable(day.kind(), day.segments()));
+        database.set("first_slots", day.segments().stream().map(day::firstSlot).toList());
+        database.set("in_day", day.test());
+        database.set("slot_bits", day.slotBits());
+        database.set("dropped_bits", day.droppedBits());
+        long roomBytes = limits.rangeBytes() + limits.withFreeDisk(scratch.freeBytes()).spillBytes() / 2;
+        // A power of two of ranges, so that no two of them share the start of a hash.
+        int rangeBits = Long.SIZE - Long.numberOfLeadingZeros(day.slots() * BYTES_TO_SORT_A_KEY / roomBytes);
+        database.set("range_shift", Long.SIZE - 1 - rangeBits);
+        for (long range = 0; range < 1L << rangeBits; range++) {
+            database.set("range", range);
+            try {
+                database.stream(Database.script("index-keys"), row -> {
+                    try {
+                        writer.add(row.getLong(1));
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                });
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
+        }
+    }
+
+    private void deleteOutOfReach(long today) {
+        if (!Files.isDirectory(folder)) {
+            return;
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.toList()) {
+                Matcher name = NAME.matcher(file.getFileName().toString());
+                if (name.matches()
+                        && today - LocalDate.parse(name.group(2)).toEpochDay()
+                                > (name.group(1).equals("attempts") ? ATTEMPTS_KEPT_DAYS : VERDICTS_KEPT_DAYS)) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't tidy " + folder, e);
+        }
+    }
+}

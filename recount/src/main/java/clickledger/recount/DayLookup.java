@@ -1,0 +1,117 @@
+package clickledger.recount;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the rows of some ids in one day's old segments, through the day's index. It may find a few rows of other ids too. */
+final class DayLookup {
+    /**
+     * An id's rows on some days, both ends included.
+     *
+     * @param endsOf the id, if its first and last row of each day are enough
+     */
+    record Wanted(
+            long idHash,
+            long firstDay,
+            long lastDay,
+            @Nullable String endsOf) {}
+
+    private final ArchiveDay day;
+    private final ProvenArchive archive;
+    private final long endSlot;
+    private final long maxRows;
+    private final int slotBits;
+    private final int droppedBits;
+    private final LongStream.Builder found = LongStream.builder();
+    private long rows;
+
+    /** @param lastOld the last segment that it may read */
+    DayLookup(ArchiveDay day, ProvenArchive archive, SegmentFiles lastOld, long maxRows) {
+        this.day = day;
+        this.archive = archive;
+        this.endSlot = day.firstSlot(lastOld) + lastOld.rows();
+        this.maxRows = maxRows;
+        this.slotBits = day.slotBits();
+        this.droppedBits = day.droppedBits();
+    }
+
+    /**
+     * Notes where the rows lie. Returns false if there are too many.
+     *
+     * @param wanted in order of hash
+     * @throws IOException if the index is damaged or gone
+     */
+    boolean find(Path indexPath, List<Wanted> wanted) throws IOException {
+        try (IndexFile index = new IndexFile(indexPath)) {
+            for (Wanted id : wanted) {
+                if (id.firstDay() <= day.number()
+                        && day.number() <= id.lastDay()
+                        && (id.endsOf() == null || !findEnds(index, id.idHash(), id.endsOf()))) {
+                    scan(index, id.idHash(), this::note);
+                }
+            }
+        }
+        return rows <= maxRows;
+    }
+
+    /** Reads the rows that were found into a table with the {@link SegmentFiles.Kind#judgedColumns}. */
+    void read(Database database, String table) {
+        long[] slots = found.build().sorted().distinct().toArray();
+        if (slots.length == 0) {
+            return;
+        }
+        List<String> columns = day.kind().judgedColumns();
+        database.append(table, into -> {
+            for (int next = 0; next < slots.length; ) {
+                SegmentFiles segment = day.segmentOf(slots[next]);
+                long firstSlot = day.firstSlot(segment);
+                try (PageReader pages = archive.pages(day.file(segment))) {
+                    for (; next < slots.length && slots[next] < firstSlot + segment.rows(); next++) {
+                        long row = slots[next] - firstSlot;
+                        @Nullable Object[] values = new Object[columns.size()];
+                        Arrays.setAll(values, column -> pages.value(columns.get(column), row));
+                        into.accept(values);
+                    }
+                }
+            }
+        });
+    }
+
+    /** Fails if another id whose hash starts alike has the first or the last row. */
+    private boolean findEnds(IndexFile index, long idHash, String clickId) throws IOException {
+        LongSummaryStatistics slots = new LongSummaryStatistics();
+        scan(index, idHash, slots);
+        if (slots.getCount() > 2 && !(hasId(slots.getMin(), clickId) && hasId(slots.getMax(), clickId))) {
+            return false;
+        }
+        if (slots.getCount() > 0) {
+            note(slots.getMin());
+            note(slots.getMax());
+        }
+        return true;
+    }
+
+    private boolean hasId(long slot, String clickId) {
+        SegmentFiles segment = day.segmentOf(slot);
+        try (PageReader pages = archive.pages(day.file(segment))) {
+            return clickId.equals(pages.value("click_id", slot - day.firstSlot(segment)));
+        }
+    }
+
+    private void scan(IndexFile index, long idHash, LongConsumer slots) throws IOException {
+        long firstKey = idHash >> droppedBits << slotBits;
+        index.scan(firstKey, firstKey + endSlot - 1, key -> slots.accept(key - firstKey));
+    }
+
+    private void note(long slot) {
+        if (++rows <= maxRows) {
+            found.add(slot);
+        }
+    }
+}
