@@ -31,7 +31,8 @@ public final class CarriedRows {
     /** Empty if there are no rows. */
     Optional<File> write(Database database) {
         if (!parts.isWhole()) {
-            throw new IllegalStateException("the disk has no room for the old " + kind.label() + " that the period needs");
+            throw new IllegalStateException(
+                    "the disk has no room for the old " + kind.label() + " that the period needs");
         }
         List<Path> files = parts.files();
         if (files.isEmpty()) {

@@ -98,7 +98,8 @@ final class DayIndexes {
         database.set("in_day", day.test());
         database.set("slot_bits", day.slotBits());
         database.set("dropped_bits", day.droppedBits());
-        long roomBytes = limits.rangeBytes() + limits.withFreeDisk(scratch.freeBytes()).spillBytes() / 2;
+        long roomBytes =
+                limits.rangeBytes() + limits.withFreeDisk(scratch.freeBytes()).spillBytes() / 2;
         // A power of two of ranges, so that no two of them share the start of a hash.
         int rangeBits = Long.SIZE - Long.numberOfLeadingZeros(day.slots() * BYTES_TO_SORT_A_KEY / roomBytes);
         database.set("range_shift", Long.SIZE - 1 - rangeBits);

@@ -56,7 +56,8 @@ final class OldRowFinder implements OldRowSource {
         if (wanted == 0) {
             return false;
         }
-        database.execute("CREATE OR REPLACE TABLE found AS SELECT * EXCLUDE (batch) FROM old_" + kind.label() + " LIMIT 0");
+        database.execute(
+                "CREATE OR REPLACE TABLE found AS SELECT * EXCLUDE (batch) FROM old_" + kind.label() + " LIMIT 0");
         SortedSet<Long> days = new TreeSet<>();
         database.query(
                 "SELECT unnest(range(first_day, last_day + 1)) FROM (SELECT DISTINCT first_day, last_day FROM wanted)",

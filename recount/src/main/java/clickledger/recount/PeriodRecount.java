@@ -93,7 +93,9 @@ public final class PeriodRecount implements AutoCloseable {
         this.scratch = new Scratch(scratchParent);
         this.corrections = new SavedRows(scratch.resolve("corrections"), "corrections", 16);
         this.findings = new SavedRows(scratch.resolve("findings"), "(FROM findings ORDER BY position)", 64);
-        this.carried = Stream.of(Kind.values()).map(kind -> new CarriedRows(kind, scratch)).toList();
+        this.carried = Stream.of(Kind.values())
+                .map(kind -> new CarriedRows(kind, scratch))
+                .toList();
         this.throughMs = borders.firstStampMs();
     }
 
@@ -152,7 +154,9 @@ public final class PeriodRecount implements AutoCloseable {
     public List<CarriedRows.File> writeCarriedRows() {
         requireSound();
         try (Database database = open(throughMs, throughMs, room())) {
-            return carried.stream().flatMap(rows -> rows.write(database).stream()).toList();
+            return carried.stream()
+                    .flatMap(rows -> rows.write(database).stream())
+                    .toList();
         }
     }
 
@@ -273,7 +277,8 @@ public final class PeriodRecount implements AutoCloseable {
         Counts found = null;
         try (Database database = open(fromMs, toMs, room)) {
             try {
-                SliceRecount slice = new SliceRecount(database, archive, oldRows(database, ids), room, ids, borders.endMs(), fromMs, toMs);
+                SliceRecount slice = new SliceRecount(
+                        database, archive, oldRows(database, ids), room, ids, borders.endMs(), fromMs, toMs);
                 parts = room.passesOver(slice.findSuspects());
                 if (parts <= 1 || ids.isNarrow()) {
                     found = slice.judgeSuspects();

@@ -2,19 +2,19 @@ package clickledger.recount;
 
 import clickledger.recount.SegmentFiles.Kind;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** One click shard's archive. It hands out no whole file before it has checked its hash, and remembers which it gave. */
 final class ProvenArchive {

@@ -91,7 +91,8 @@ final class SliceRecount {
         for (boolean loadedMore = true; loadedMore; ) {
             database.set("followed", "attempt_history");
             loadedMore = loadNeeded(
-                    Kind.ATTEMPTS, Database.script("needed-repeats") + "UNION ALL\n" + Database.script("needed-attempts"));
+                    Kind.ATTEMPTS,
+                    Database.script("needed-repeats") + "UNION ALL\n" + Database.script("needed-attempts"));
             if (judged) {
                 loadedMore |= loadNeeded(Kind.VERDICTS, Database.script("needed-verdicts"));
                 loadedMore = loadedMore || loadNeeded(Kind.ATTEMPTS, Database.script("needed-neighbours"));
@@ -119,8 +120,7 @@ final class SliceRecount {
                 SELECT min(from_ms), max(last_ms)
                 FROM (SELECT greatest(first_ms, ${whole_from_ms}) AS from_ms, last_ms FROM needs)
                 GROUP BY from_ms // 3600000
-                """,
-                row -> whole.addAll(archive.overlapping(kind, row.getLong(1), Math.min(row.getLong(2), lastMs))));
+                """, row -> whole.addAll(archive.overlapping(kind, row.getLong(1), Math.min(row.getLong(2), lastMs))));
         boolean foundOld = loadOld(kind);
         return load(kind, whole) || foundOld;
     }
@@ -133,7 +133,8 @@ final class SliceRecount {
         // A chain of retries takes a step for each day, so it is followed without a look at the other rows.
         for (boolean found = kind == Kind.ATTEMPTS; found; found = old.fetch(kind, ++batches)) {
             database.set(
-                    "followed", "(SELECT *, hash_of(click_id) AS id_hash FROM old_attempts WHERE batch = " + batches + ")");
+                    "followed",
+                    "(SELECT *, hash_of(click_id) AS id_hash FROM old_attempts WHERE batch = " + batches + ")");
             defineNeeds(Database.script("needed-repeats"));
         }
         gather(kind, "(FROM old_" + kind.label() + " WHERE batch >= " + firstBatch + ")");

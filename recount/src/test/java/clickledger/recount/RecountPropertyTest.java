@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.recount.Model.Sums;
 import clickledger.recount.PeriodRecount.Window;
+import clickledger.recount.SegmentFiles.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +18,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashSet;
-import clickledger.recount.SegmentFiles.Kind;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -25,7 +25,11 @@ final class StoredArchive {
             for (int first = 0, end; first < log.size(); first = end) {
                 end = Math.min(log.size(), first + segmentRows.getAsInt());
                 ArchivedSegment written = new ParquetArchive()
-                        .write(store, ShardId.click(0), new Rows(segments.size(), first, log.subList(first, end)), null);
+                        .write(
+                                store,
+                                ShardId.click(0),
+                                new Rows(segments.size(), first, log.subList(first, end)),
+                                null);
                 segments.add(new SegmentFiles(
                         written.number(),
                         first,

@@ -97,7 +97,9 @@ final class ModelRecount implements World.NodeService {
                 .filter(change -> change.billingPeriod() == period)
                 .toList();
         return new Billed(
-                changes, new Seal.ArchiveCut(rows.size(), files.size(), "0".repeat(64), List.of(), List.of(), 0L, 0L, List.of()));
+                changes,
+                new Seal.ArchiveCut(
+                        rows.size(), files.size(), "0".repeat(64), List.of(), List.of(), 0L, 0L, List.of()));
     }
 
     private Recounting.Result result(Billed billed, int period) {

@@ -143,7 +143,7 @@ class SealingTest {
                 "prior_period_clicks":0,"prior_period_cost_micros":0,"unmatched_verdicts":0,"adjustments":0,\
                 "adjusted_clicks":0,"adjusted_cost_micros":0},"click_shards":[{"cut_position":5,"files":1,\
                 "files_sha256":"f","attempt_segments":[[0,0]],"verdict_segments":[],\
-                "rows_digest_from":0,"rows_digest":"0000000000000007"}],"ledger_shards":[{\
+                "rows_digest_from":0,"rows_digest":"0000000000000007","carried":[]}],"ledger_shards":[{\
                 "chain_head":"c","clicks":5,"cost_micros":500,"invoices":1,"first_invoice_number":1,\
                 "invoices_root":"r","evidence_sha256":"e"}],\
                 "previous_seal_hash":"0000000000000000000000000000000000000000000000000000000000000000"}

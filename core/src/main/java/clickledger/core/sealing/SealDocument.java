@@ -3,8 +3,8 @@ package clickledger.core.sealing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.backup.Gap;
-import clickledger.core.io.Sha256;
 import clickledger.core.clicks.archive.CarriedFile;
+import clickledger.core.io.Sha256;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import java.util.HexFormat;

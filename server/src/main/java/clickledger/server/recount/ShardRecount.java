@@ -102,7 +102,8 @@ final class ShardRecount implements AutoCloseable {
                         segmentsRead(SegmentFiles.Kind.ATTEMPTS),
                         segmentsRead(SegmentFiles.Kind.VERDICTS),
                         digestsFrom,
-                        recount.rowsDigest(digestsFrom), List.of()));
+                        recount.rowsDigest(digestsFrom),
+                        List.of()));
     }
 
     Recounting.Buckets buckets(Sealing.SumBuckets request) {
