@@ -3,13 +3,11 @@ package clickledger.recount;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
@@ -97,9 +95,10 @@ final class IndexFile implements Closeable {
 
     /** The buffer stands after the checksum. */
     private ByteBuffer read(long offset, int length) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(length);
+        byte[] stored = new byte[length];
         file.seek(offset);
-        file.readFully(bytes.array());
+        file.readFully(stored);
+        ByteBuffer bytes = ByteBuffer.wrap(stored);
         if (bytes.getInt() != checksum(bytes)) {
             throw new IOException("an index fails its checksum at byte " + offset);
         }
@@ -108,7 +107,7 @@ final class IndexFile implements Closeable {
 
     private static int checksum(ByteBuffer bytes) {
         CRC32C crc = new CRC32C();
-        crc.update(bytes.array(), Integer.BYTES, bytes.capacity() - Integer.BYTES);
+        crc.update(bytes.slice(Integer.BYTES, bytes.capacity() - Integer.BYTES));
         return (int) crc.getValue();
     }
 
@@ -118,14 +117,14 @@ final class IndexFile implements Closeable {
 
     /** It doesn't sync, since a torn file fails a checksum and is made again. */
     static final class Writer implements Closeable {
-        private final OutputStream out;
+        private final FileChannel out;
         private final LongStream.Builder firstKeys = LongStream.builder();
         private ByteBuffer block = newBlock();
         private int count;
         private long lastKey = -1;
 
         Writer(Path path) throws IOException {
-            out = new BufferedOutputStream(Files.newOutputStream(path, CREATE_NEW, WRITE), 16 * BLOCK_BYTES);
+            out = FileChannel.open(path, CREATE_NEW, WRITE);
         }
 
         void add(long key) throws IOException {
@@ -155,7 +154,6 @@ final class IndexFile implements Closeable {
             ByteBuffer directory = ByteBuffer.allocate(directoryBytes(keys.length));
             directory.position(Integer.BYTES).asLongBuffer().put(keys);
             write(directory.putInt(directory.capacity() - Integer.BYTES, keys.length));
-            out.flush();
         }
 
         @Override
@@ -170,7 +168,10 @@ final class IndexFile implements Closeable {
         }
 
         private void write(ByteBuffer bytes) throws IOException {
-            out.write(bytes.putInt(0, checksum(bytes)).array());
+            bytes.putInt(0, checksum(bytes)).clear();
+            while (bytes.hasRemaining()) {
+                out.write(bytes);
+            }
         }
 
         private static ByteBuffer newBlock() {
