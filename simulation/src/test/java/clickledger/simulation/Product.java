@@ -11,6 +11,7 @@ import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
@@ -48,22 +49,44 @@ final class Product {
 
     /** Gives the control shard the roster too, so that it moves replicas, and lets click shards rebuild lost files. */
     static Replica.Factory withRoster(Replica.Factory others, Roster founding) {
+        Replica.Factory control = ControlReplica.factory(
+                Map.of(RosterKeeper.NAME, (concern, saved) -> new RosterKeeper(concern, saved, founding)));
         return new Replica.Factory() {
             @Override
             public Replica open(ReplicaContext context, Checkpoint checkpoint) {
                 return context.shard().equals(ShardId.CONTROL)
-                        ? new ControlReplica(
-                                context,
-                                checkpoint,
-                                Map.of(
-                                        RosterKeeper.NAME,
-                                        (control, saved) -> new RosterKeeper(control, saved, founding)))
+                        ? control.open(context, checkpoint)
                         : others.open(context, checkpoint);
             }
 
             @Override
             public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
                 return clicks(0, new ParquetArchive()).restore(spec, files, checkpoint, lost);
+            }
+        };
+    }
+
+    /** Has the hosts compare the checkpoints of replicas that a test has wrapped. */
+    static Replica.Factory compared(Replica.Factory wrapped) {
+        return new Replica.Factory() {
+            @Override
+            public Replica open(ReplicaContext context, Checkpoint checkpoint) {
+                return wrapped.open(context, checkpoint);
+            }
+
+            @Override
+            public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
+                return wrapped.restore(spec, files, checkpoint, lost);
+            }
+
+            @Override
+            public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
+                Replica.Factory real = switch (shard.kind()) {
+                    case CLICK -> clicks(0, new ParquetArchive());
+                    case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.TINY);
+                    case CONTROL -> ControlReplica.factory(Map.of());
+                };
+                return real.claims(shard, checkpoint);
             }
         };
     }

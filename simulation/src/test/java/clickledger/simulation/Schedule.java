@@ -44,7 +44,7 @@ final class Schedule {
         scheduler = new Scheduler(seed);
         random = scheduler.random();
         miscounting = setup.miscounting();
-        world = new World(scheduler, setup.spec(), setup.nodes(), tamper.apply(setup.replicas()));
+        world = new World(scheduler, setup.spec(), setup.nodes(), Product.compared(tamper.apply(setup.replicas())));
         world.serveNodeRequests(new ModelRecount(world, archive));
         time = new Timekeeper(world);
         writers = new Writers(world);
@@ -148,6 +148,7 @@ final class Schedule {
         List<Truth> truths = new ArchiveAudit(inspector, archive, writers).run(endMs);
         new LedgerAudit(inspector, readers, truths).run(miscounting);
         new StoryAudit(inspector).run(truths, endMs);
+        new MendAudit(inspector).run();
         long adjustments = auditSeals(truths, endMs);
         int seals = lastPeriod - world.spec().firstPeriod() + 1;
         return new Outcome(

@@ -35,9 +35,9 @@ class WrongLedgerTest {
         AtomicReference<World> world = new AtomicReference<>();
         Consumer<Row> flip = FLIPS.get(seed % FLIPS.size());
         Replica.Factory wrong = LedgerReplica.factory(
-                files -> Interposer.wrap(
+                (files, mends) -> Interposer.wrap(
                         RunStore.class,
-                        new PackedRunStore(files),
+                        new PackedRunStore(files, mends),
                         "pack",
                         (_, pack) -> Interposer.wrap(
                                 RunStore.Packer.class, (RunStore.Packer) pack.apply(null), "add", (entry, add) -> {

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
 /** Copies files and checkpoints from a shard's other replicas. It runs on the node's loop. */
@@ -53,19 +54,19 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
         return copied;
     }
 
-    /** The newest checkpoint in reach, if it is at or past {@code minIndex}. */
-    CompletableFuture<Optional<Offer>> newestCheckpoint(long minIndex) {
+    /** The newest usable checkpoint in reach, if it is at or past {@code minIndex}. */
+    CompletableFuture<Optional<Offer>> newestCheckpoint(long minIndex, Predicate<StoredCheckpoint> usable) {
         return Futures.each(sources(), this::offerOf)
                 .thenApply(offers -> offers.stream()
                         .flatMap(Optional::stream)
-                        .filter(offer -> offer.checkpoint().index() >= minIndex)
+                        .filter(offer -> offer.checkpoint().index() >= minIndex && usable.test(offer.checkpoint()))
                         .max(Comparator.comparingLong(
                                 offer -> offer.checkpoint().index())));
     }
 
     /** Whether copying a checkpoint would make these files needless. */
     CompletableFuture<Boolean> hasCheckpointWithout(List<FileRef> lost, long minIndex) {
-        return newestCheckpoint(minIndex).thenCompose(newest -> {
+        return newestCheckpoint(minIndex, _ -> true).thenCompose(newest -> {
             if (newest.isEmpty()
                     || !Collections.disjoint(newest.get().checkpoint().files(), lost)) {
                 return CompletableFuture.completedFuture(false);

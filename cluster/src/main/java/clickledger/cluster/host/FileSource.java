@@ -70,7 +70,7 @@ final class FileSource {
     }
 
     private StoredCheckpoint checkpoint(ReadCheckpoint read) {
-        StoredCheckpoint checkpoint = keeper(read.shard()).folder.checkpoint();
+        StoredCheckpoint checkpoint = keeper(read.shard()).offer();
         if (checkpoint == null) {
             throw new Refusal(Refusal.Code.NOT_FOUND, read.shard() + " has no checkpoint here");
         }

@@ -83,6 +83,7 @@ final class MemberWatch {
         } else if (run.isLeading() || (known != null && run.isOpen() && run.appliedIndex() >= known.commitIndex())) {
             admission = null;
             run.setCaughtUp();
+            keeper.trust.caughtUp();
             var _ = services.identity().dropRetiredLog(keeper.shard).exceptionally(failure -> {
                 LOG.warn("{}: cannot delete its retired log: {}", keeper.shard, failure.toString());
                 return Done.DONE;

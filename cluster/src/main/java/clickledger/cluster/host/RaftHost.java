@@ -189,7 +189,7 @@ public final class RaftHost implements ReplicaHost {
         every(200, scrubber::startPasses);
     }
 
-    private HostReport hostReport() {
+    public HostReport hostReport() {
         Peers peers = services.peers();
         List<Integer> heard = peers.directory().members().stream()
                 .map(Member::id)
@@ -201,7 +201,7 @@ public final class RaftHost implements ReplicaHost {
                         peers.trustedNowMs(heard).isPresent(),
                         services.mends().all(),
                         keepers.values().stream()
-                                .flatMap(keeper -> keeper.halt().stream())
+                                .flatMap(keeper -> keeper.trust.halt().stream())
                                 .toList());
     }
 

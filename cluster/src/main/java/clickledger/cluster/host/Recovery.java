@@ -6,9 +6,12 @@ import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatException;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -43,6 +46,7 @@ final class Recovery {
     private static final long DISTRUST_MS = 600_000;
 
     private static final int MAX_COPY_ROUNDS = 10;
+    private static final long ASK_TIMEOUT_MS = 2000;
 
     /** A part is a day of the archive, and no click or verdict reads further back than this. */
     private static final int RECENT_PARTS = 64;
@@ -70,14 +74,17 @@ final class Recovery {
         distrustedUntilMs = loop.elapsedMs();
     }
 
-    /** Fails if it needs a copy that no node in reach can give. The caller tries again. */
-    CompletableFuture<Done> prepare(RaftMember member, Replica.Factory factory, FileStore store, Pacer.Pace pace) {
+    /** Says whether it copied a checkpoint. Fails if it needs a copy that no node in reach can give; the caller tries again. */
+    CompletableFuture<Boolean> prepare(
+            RaftMember member, Replica.Factory factory, FileStore store, Pacer.Pace pace, Trust.Level trust) {
         Attempt attempt = new Attempt(member, factory, store, pace);
-        return load().thenCompose(attempt::run).thenApply(done -> {
-            present.clear();
-            copied.clear();
-            return done;
-        });
+        return load().thenCompose(
+                        copying -> copying || trust == Trust.Level.FULL ? attempt.run(copying) : attempt.replace(trust))
+                .thenApply(_ -> {
+                    present.clear();
+                    copied.clear();
+                    return attempt.installed;
+                });
     }
 
     /** Reads the checkpoint, and says whether a copy was left unfinished. Without one, a log that was never trimmed is enough. */
@@ -105,6 +112,8 @@ final class Recovery {
         /** Whether its own checkpoint names files that are lost. Another replica may have other bytes under their names. */
         private boolean ownIsBroken;
 
+        private boolean installed;
+
         /** Old parts of its own checkpoint. They and their files are left to the scrubber, so that age costs a start nothing. */
         private Set<FileRef> skipped = Set.of();
 
@@ -128,6 +137,44 @@ final class Recovery {
             return repairFiles(own)
                     .thenCompose(_ -> needsCopy(own == null ? -1 : own.index()))
                     .thenCompose(needed -> needed ? copyCheckpoint(1) : dropDamagedCheckpoint());
+        }
+
+        /** It keeps the files that the other checkpoint names too, without reading them. */
+        CompletableFuture<Done> replace(Trust.Level trust) {
+            StoredCheckpoint own = folder.checkpoint();
+            long minIndex = Math.max(
+                    member.neededCheckpointIndex(), trust == Trust.Level.DOUBTED && own != null ? own.index() + 1 : -1);
+            return copier.newestCheckpoint(minIndex, this::decodes).thenCompose(offer -> {
+                if (offer.isEmpty()) {
+                    // The others may have none yet, or only older ones.
+                    Futures.mayBeRefused(services.shards().callLeader(shard, new SaveCheckpoint(), ASK_TIMEOUT_MS));
+                    return trust == Trust.Level.DOUBTED
+                            ? run(false)
+                            : CompletableFuture.failedFuture(
+                                    new IOException("no replica in reach has a checkpoint that it can use"));
+                }
+                ownIsBroken = true;
+                if (own == null) {
+                    return copyCheckpoint(1);
+                }
+                skipped = oldParts(own);
+                return walk(
+                                own.files(),
+                                file -> !suspects.contains(file.name()) && !CheckpointPart.isPart(file),
+                                _ -> CompletableFuture.completedFuture(false))
+                        // A part may be what can't be decoded.
+                        .handle((_, _) -> Done.DONE)
+                        .thenCompose(_ -> copyCheckpoint(1));
+            });
+        }
+
+        private boolean decodes(StoredCheckpoint offered) {
+            try {
+                factory.claims(shard, offered.checkpoint());
+                return true;
+            } catch (FormatException _) {
+                return false;
+            }
         }
 
         private CompletableFuture<Done> dropDamagedCheckpoint() {
@@ -210,7 +257,7 @@ final class Recovery {
                         new IOException("no replica in reach can give all the files of its checkpoint"));
             }
             long minIndex = member.neededCheckpointIndex();
-            return copier.newestCheckpoint(minIndex).thenCompose(newest -> {
+            return copier.newestCheckpoint(minIndex, this::decodes).thenCompose(newest -> {
                 if (newest.isEmpty()) {
                     return CompletableFuture.failedFuture(
                             new IOException("no replica in reach has a checkpoint past entry " + minIndex));
@@ -254,6 +301,7 @@ final class Recovery {
                     })
                     .thenApply(done -> {
                         suspects.clear();
+                        installed = true;
                         member.restore(copy.base());
                         LOG.info(
                                 "{} copied the checkpoint at entry {} from node {}", shard, copy.index(), offer.node());

@@ -8,7 +8,6 @@ import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
-import clickledger.core.replica.OutvotedException;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
@@ -38,6 +37,7 @@ final class ReplicaKeeper {
 
     final ShardId shard;
     final ShardFolder folder;
+    final Trust trust;
 
     /** Names of files that a reader has found damaged. For any thread. */
     final Set<String> suspects = ConcurrentHashMap.newKeySet();
@@ -57,7 +57,6 @@ final class ReplicaKeeper {
     private volatile @Nullable MemberWatch watch;
     private volatile @Nullable ReplicaRun run;
     private volatile boolean inTransit;
-    private volatile @Nullable String halted;
     private CompletableFuture<Done> pause = Steps.done();
     private long invitedUntilMs;
     private long pauseMs = FIRST_PAUSE_MS;
@@ -75,6 +74,7 @@ final class ReplicaKeeper {
         this.spread = spread;
         loop = services.loop();
         folder = new ShardFolder(services.machine().data(), shard);
+        trust = new Trust(services, shard);
         recovery = new Recovery(services, shard, folder, suspects);
         invitedUntilMs = loop.elapsedMs();
     }
@@ -107,9 +107,10 @@ final class ReplicaKeeper {
         return current == null ? null : current.member;
     }
 
-    /** For any thread. */
-    Optional<HostReport.Halt> halt() {
-        return Optional.ofNullable(halted).map(reason -> new HostReport.Halt(shard, reason));
+    /** Its checkpoint, unless it has none or knows that it is wrong. For any thread. */
+    @Nullable
+    StoredCheckpoint offer() {
+        return trust.isDisowned() ? null : folder.checkpoint();
     }
 
     void invited() {
@@ -144,6 +145,7 @@ final class ReplicaKeeper {
         return switch (request) {
             case Membership.Apply apply -> Steps.done().thenComposeAsync(_ -> current.membership.judge(apply), loop);
             case PlaceReplicas place -> Steps.done().thenComposeAsync(_ -> current.membership.step(place), loop);
+            case Witness.ReadClaims read -> Steps.done().thenApplyAsync(_ -> running.witness.answer(read), loop);
             default -> running.handle(request);
         };
     }
@@ -181,14 +183,20 @@ final class ReplicaKeeper {
                 .thenCompose(this::runOnce)
                 .exceptionally(Ending.Failed::new)
                 .thenCompose(ending -> {
+                    if (ending instanceof Ending.Disowned wrong) {
+                        services.incidents().replicaFailed();
+                        trust.disown(wrong);
+                    }
                     RaftMember member = member();
                     if (member != null && member.failure().isDone()) {
                         return closeMember()
                                 .thenCompose(_ -> rest(member.failure().join(), startMs));
                     }
-                    return ending instanceof Ending.Failed(Throwable cause)
-                            ? disownIfOutvoted(cause).thenCompose(_ -> rest(cause, startMs))
-                            : Steps.done();
+                    return switch (ending) {
+                        case Ending.Failed(Throwable cause) -> rest(cause, startMs);
+                        case Ending.Disowned _ -> pause(startMs);
+                        default -> Steps.done();
+                    };
                 });
     }
 
@@ -228,7 +236,9 @@ final class ReplicaKeeper {
                                     member,
                                     replicas,
                                     store,
-                                    services.catchUpPace().until(cancelled))
+                                    services.catchUpPace().until(cancelled),
+                                    trust.level())
+                            .thenAccept(trust::prepared)
                             .thenCompose(_ -> cancelled.getAsBoolean()
                                     ? CompletableFuture.completedFuture(new Ending.Closed())
                                     : serve(new ReplicaRun(services, member, folder, store, suspects), replicas));
@@ -250,38 +260,33 @@ final class ReplicaKeeper {
         });
     }
 
-    /** If this fails, the replica starts as it was, and finds again that it is outvoted. */
-    private CompletableFuture<Done> disownIfOutvoted(Throwable failure) {
-        if (!(Refusal.unwrap(failure) instanceof OutvotedException)) {
-            return Steps.done();
-        }
-        return loop.blocking(() -> {
-                    folder.beginCopy();
-                    return Done.DONE;
-                })
-                .exceptionally(trouble -> {
-                    LOG.warn("{}: cannot give up its checkpoint: {}", shard, trouble.toString());
-                    return Done.DONE;
-                });
-    }
-
     private CompletableFuture<Done> rest(Throwable failure, long startMs) {
         if (last.isDone()) {
             return Steps.done();
         }
         Throwable cause = Refusal.unwrap(failure);
-        services.incidents().replicaFailed();
+        CompletableFuture<Done> rested = pause(startMs);
         if (cause instanceof DamagedFileException damage) {
             suspects.add(damage.file());
         }
-        boolean repeated = loop.elapsedMs() - startMs < MAX_PAUSE_MS;
-        pauseMs = repeated ? Math.min(MAX_PAUSE_MS, pauseMs * 2) : FIRST_PAUSE_MS;
+        if (trust.isDisowned()) {
+            trust.copyFailed(cause);
+            return rested;
+        }
+        trust.runFailed(cause, loop.elapsedMs() - startMs);
+        services.incidents().replicaFailed();
         if (pauseMs == MAX_PAUSE_MS || cause instanceof IOException || cause instanceof DamagedFileException) {
             LOG.warn("{} stopped, and starts again in {} ms: {}", shard, pauseMs, cause.toString());
         } else {
             LOG.error("{} stopped, and starts again from its checkpoint in {} ms", shard, pauseMs, cause);
         }
-        pause = loop.after(pauseMs);
+        return rested;
+    }
+
+    private CompletableFuture<Done> pause(long startMs) {
+        boolean repeated = loop.elapsedMs() - startMs < MAX_PAUSE_MS;
+        pauseMs = repeated ? Math.min(MAX_PAUSE_MS, pauseMs * 2) : FIRST_PAUSE_MS;
+        pause = last.isDone() ? Steps.done() : loop.after(pauseMs);
         return pause;
     }
 

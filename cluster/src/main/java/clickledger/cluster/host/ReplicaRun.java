@@ -6,6 +6,8 @@ import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.ReplicaLoop;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FormatException;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -35,6 +37,7 @@ final class ReplicaRun implements StateMachine {
     final ReplicaLoop loop;
     final RaftMember member;
     final Applier applier;
+    final Witness witness;
     final CompletableFuture<Ending> ending = new CompletableFuture<>();
 
     /** Names of files that a reader has found damaged. */
@@ -63,6 +66,7 @@ final class ReplicaRun implements StateMachine {
         applier = new Applier(
                 member, services.loop(), loop, start == null ? -1 : start.index(), services.peers()::announce);
         lacksRoom = services.space().isLow();
+        witness = new Witness(this, services);
     }
 
     static Refusal catchingUp(ShardId shard, int node) {
@@ -73,11 +77,19 @@ final class ReplicaRun implements StateMachine {
     void start(Replica.Factory factory) {
         StoredCheckpoint start = folder.checkpoint();
         member.attach(this);
+        witness.compareRegularly();
+        RunContext context = new RunContext(this, services, new FetchPace(), factory);
         loop.execute(() -> {
-            Replica opened = factory.open(
-                    new RunContext(this, services, new FetchPace()), start == null ? null : start.checkpoint());
-            replica = opened;
-            applier.begin(opened);
+            try {
+                if (start != null) {
+                    factory.claims(shard, start.checkpoint()).forEach(context::attest);
+                }
+                replica = factory.open(context, start == null ? null : start.checkpoint());
+            } catch (FormatException e) {
+                end(new Ending.Disowned(Derived.CHECKPOINT, "it cannot decode its state: " + e.getMessage()));
+                return;
+            }
+            applier.begin(replica);
         });
     }
 

@@ -2,12 +2,15 @@ package clickledger.cluster.host;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatException;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
+import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -17,7 +20,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The real world, as one run of a replica sees it. */
-record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace) implements ReplicaContext, Shards {
+record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Replica.Factory factory)
+        implements ReplicaContext, Shards {
     @Override
     public ShardId shard() {
         return run.shard;
@@ -73,9 +77,28 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace) im
         return run.loop
                 .adopt(CompletableFuture.supplyAsync(() -> run.member.log().baseAt(index), services.loop()))
                 .thenCompose(base -> run.loop.blocking(() -> {
+                    List<Claim> claims = readBack(checkpoint);
                     run.folder.writeCheckpoint(new StoredCheckpoint(base, checkpoint.state(), files));
+                    claims.forEach(this::attest);
                     return Done.DONE;
                 }));
+    }
+
+    /** The log is trimmed behind a checkpoint, so one that couldn't be opened must not replace the last. */
+    private List<Claim> readBack(Checkpoint checkpoint) {
+        try {
+            return factory.claims(run.shard, checkpoint);
+        } catch (FormatException e) {
+            mended(
+                    Derived.CHECKPOINT,
+                    "the checkpoint after entry " + checkpoint.index() + " was not stored: " + e.getMessage());
+            throw e;
+        }
+    }
+
+    @Override
+    public void attest(Claim claim) {
+        services.loop().execute(() -> run.witness.attest(claim));
     }
 
     /** Not held to {@code copy.rate}: these copies must keep up with the clicks, whatever their rate. */

@@ -16,12 +16,14 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,11 @@ public final class ClickShard implements Replica {
             SavedShard saved =
                     checkpoint == null ? SavedShard.initial(context.spec()) : SavedShard.decode(checkpoint.state());
             return new ClickShard(context, this, saved);
+        }
+
+        @Override
+        public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
+            return ClickClaims.of(checkpoint);
         }
 
         @Override

@@ -5,6 +5,7 @@ import clickledger.core.fraud.RuleTable;
 import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.ControlContext.Entry;
@@ -14,6 +15,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Periods;
 import clickledger.core.time.ClusterClock;
 import clickledger.core.tokens.TokenTable;
@@ -65,6 +67,22 @@ public final class ControlReplica implements Replica {
         add("tokens", saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse));
         new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
         saved.keySet().forEach(this::concern);
+    }
+
+    /** Builds replicas that have {@code more} concerns. */
+    public static Factory factory(Map<String, Concern.Factory<?>> more) {
+        return new Factory() {
+            @Override
+            public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
+                return new ControlReplica(context, checkpoint, more);
+            }
+
+            // Replicas take checkpoints at their own times, but all take one of the last entry before a pause.
+            @Override
+            public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
+                return List.of(Claim.ofState(checkpoint, load(checkpoint)));
+            }
+        };
     }
 
     /** A checkpoint's state, after a change to what its concerns have saved. For a restore. */

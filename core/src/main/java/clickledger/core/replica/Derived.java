@@ -24,6 +24,8 @@ public enum Derived {
     RECOUNT,
     /** The rest of a replica's state. */
     CHECKPOINT,
+    /** Anything in memory that made its replica fail, and that a replay made anew. */
+    MEMORY,
     /** Any file, whose bytes changed on the disk. */
     DAMAGED_FILE;
 

@@ -23,6 +23,16 @@ public interface Replica {
         default Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
             return checkpoint;
         }
+
+        /**
+         * Reads a checkpoint back, on any thread, and gives what to {@link ReplicaContext#attest} of it. The host asks before it
+         * stores one or starts from one.
+         *
+         * @throws clickledger.core.io.FormatException if the checkpoint can't be decoded, or contradicts itself
+         */
+        default List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
+            return List.of();
+        }
     }
 
     /**

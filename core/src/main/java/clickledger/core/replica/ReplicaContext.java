@@ -57,6 +57,9 @@ public interface ReplicaContext extends Mends {
      */
     CompletableFuture<Done> save(Checkpoint checkpoint);
 
+    /** Has the claim compared with the other replicas' within seconds. If they outvote it, this replica copies their state. */
+    void attest(Claim claim);
+
     /** Copies a finished file from a node's replica of this shard into {@link #files}, verified and durable. */
     CompletableFuture<Done> fetch(int node, FileRef file);
 

@@ -9,7 +9,9 @@ import clickledger.core.ledger.Sealing.Adjusted;
 import clickledger.core.ledger.Sealing.PartitionSums;
 import clickledger.core.ledger.Sealing.SumPartitions;
 import clickledger.core.ledger.WindowKey;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.Partitions;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
@@ -88,6 +90,10 @@ final class Adjuster {
                                 String nodes = first.node() + " and " + second.node();
                                 first.moveOn();
                                 second.moveOn();
+                                context.mended(
+                                        Derived.RECOUNT,
+                                        "nodes " + nodes + " recounted " + BillingCalendar.name(period) + " of "
+                                                + second.shard() + " differently, so others are asked");
                                 throw conflict("nodes " + nodes + " recount " + second.shard() + " differently");
                             }
                         }));

@@ -41,13 +41,9 @@ public final class Replicas {
                         new ParquetArchive());
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(config.heapBytes()));
             case CONTROL ->
-                (context, checkpoint) -> new ControlReplica(
-                        context,
-                        checkpoint,
-                        Map.of(
-                                RosterKeeper.NAME,
-                                (control, saved) ->
-                                        new RosterKeeper(control, saved, Roster.founding(config.definition()))));
+                ControlReplica.factory(Map.of(
+                        RosterKeeper.NAME,
+                        (control, saved) -> new RosterKeeper(control, saved, Roster.founding(config.definition()))));
         };
     }
 

@@ -3,6 +3,7 @@ package clickledger.simulation.world;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
+import clickledger.cluster.host.HostReport;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.net.ReplicaReport;
 import java.io.IOException;
@@ -308,12 +309,17 @@ public final class Node {
         }
     }
 
-    /** Tells the world that a test has planted a wrong value here, so that a replica may be outvoted. */
+    /** Tells the world that a test has planted a wrong value here, so that a replica may fail, or disagree for a while. */
     public void noteMiscount() {
         miscounted = true;
     }
 
-    boolean hasMiscounted() {
+    /** What the status would show of it. It must be running. */
+    public HostReport report() {
+        return program.host().hostReport();
+    }
+
+    public boolean hasMiscounted() {
         return miscounted;
     }
 }

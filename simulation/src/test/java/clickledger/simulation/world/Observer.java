@@ -4,6 +4,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -41,6 +42,11 @@ final class Observer implements Replica {
             }
 
             @Override
+            public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
+                return real.claims(shard, checkpoint);
+            }
+
+            @Override
             public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
                 return group.shard().kind() == ShardId.Kind.CLICK
                         ? real.restore(spec, files, checkpoint, lost)
@@ -56,7 +62,9 @@ final class Observer implements Replica {
         appliedIndex = index;
         Object result = replica.apply(index, entry);
         program.checkAlive();
-        group.applied(index, result);
+        if (!program.node().hasMiscounted()) {
+            group.applied(index, result);
+        }
         return result;
     }
 

@@ -8,7 +8,6 @@ import clickledger.cluster.machine.ReplicaLoop;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.node.Replication;
 import clickledger.core.io.DamagedFileException;
-import clickledger.core.replica.OutvotedException;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import java.io.IOException;
@@ -197,8 +196,8 @@ final class Program implements Machine {
     private void expectDamage(Throwable failure) {
         boolean ofDisk = Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .anyMatch(cause -> cause instanceof IOException || cause instanceof DamagedFileException);
-        boolean outvoted = failure instanceof OutvotedException && node.hasMiscounted();
-        if (alive && !outvoted && !(ofDisk && node.hasHadBadDisk())) {
+
+        if (alive && !node.hasMiscounted() && !(ofDisk && node.hasHadBadDisk())) {
             throw scheduler.fail(Invariant.NO_REPLICA_FAILS, "something failed on node " + node.id(), failure);
         }
     }

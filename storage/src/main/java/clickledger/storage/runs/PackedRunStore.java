@@ -14,25 +14,27 @@ import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Derived;
+import clickledger.core.replica.Mends;
 import java.util.List;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Keeps a ledger replica's runs and statements as packed files. {@code docs/internals/ledger.md} has the format. */
 public final class PackedRunStore implements RunStore {
-    private static final Logger LOG = LoggerFactory.getLogger(PackedRunStore.class);
+
     private static final String IN_MEMORY = "unwritten.run";
 
     private final FileStore files;
+    private final Mends mends;
 
     private final Function<CheckedFile.Writer, RollUps> rollUps;
 
-    public PackedRunStore(FileStore files) {
-        this(files, RollUps::new);
+    public PackedRunStore(FileStore files, Mends mends) {
+        this(files, mends, RollUps::new);
     }
 
-    PackedRunStore(FileStore files, Function<CheckedFile.Writer, RollUps> rollUps) {
+    PackedRunStore(FileStore files, Mends mends, Function<CheckedFile.Writer, RollUps> rollUps) {
+        this.mends = mends;
         this.rollUps = rollUps;
         this.files = files;
     }
@@ -68,7 +70,9 @@ public final class PackedRunStore implements RunStore {
         PackedRun merged = withRightRollUps(write(files, name, runs, rollUps), sums -> write(files, name, runs, sums));
         // No recount looks at a sealed period again. The replica restarts from the runs that it has, and merges anew.
         if (merged.fingerprint() != runs.stream().mapToLong(Run::fingerprint).sum()) {
-            throw new IllegalStateException("merging into " + name + " changed an entry");
+            String problem = "merging into " + name + " changed an entry";
+            mends.mended(Derived.LEDGER_RUN, problem + ", so the replica starts again");
+            throw new IllegalStateException(problem);
         }
         return merged;
     }
@@ -79,10 +83,10 @@ public final class PackedRunStore implements RunStore {
         if (RollUpCheck.holds(run)) {
             return run;
         }
-        LOG.error(
-                "The roll-ups of publishes {} to {} differ from their entries, and are written again",
-                run.summary().firstPublish(),
-                run.summary().lastPublish());
+        mends.mended(
+                Derived.ROLL_UP,
+                "the roll-ups of publishes " + run.summary().firstPublish() + " to "
+                        + run.summary().lastPublish() + " differed from their entries, and are written again");
         PackedRun again = writeAgain.apply(rollUps);
         return RollUpCheck.holds(again) ? again : writeAgain.apply(RollUps::none);
     }

@@ -135,7 +135,13 @@ class LedgerReplicaTest {
         byte[] deltas = Delta.pack(List.of(CLICK, CLICK.as(DeltaRows.VOID, DAY), CLICK.as(DeltaRows.REINSTATE, DAY)));
         Draft netting = new Draft(1, NOON_MS, NOON_MS, List.of(), DAY, List.of(deltas), true, 0, List.of());
 
-        assertThat(Publisher.publish(netting, new PendingSums(), Map.of(), List.of(), new PackedRunStore(shard.files()))
+        assertThat(Publisher.publish(
+                                shard,
+                                netting,
+                                new PendingSums(),
+                                Map.of(),
+                                List.of(),
+                                new PackedRunStore(shard.files(), shard))
                         .run()
                         .summary()
                         .entries())

@@ -58,7 +58,9 @@ class RunFormatTest {
             file.write(ByteBuffer.allocate(8).putInt(0).putInt(2).array());
             newer = file.finish();
         }
-        assertThatThrownBy(() -> new PackedRunStore(files).openStatement(newer).accounts(0))
+        assertThatThrownBy(() -> new PackedRunStore(files, (_, _) -> {})
+                        .openStatement(newer)
+                        .accounts(0))
                 .hasMessage("2027-01-05.statement has format 2, and this release reads 1");
     }
 }

@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** One ledger replica that leads alone, with a log and a checkpoint that outlive its crashes. */
 final class TestShard extends LoneContext<FileStore> implements Shards {
@@ -37,7 +36,7 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
     Checkpoint checkpoint;
 
     /** It takes effect at the next {@link #restart}. */
-    Function<FileStore, RunStore> stores = PackedRunStore::new;
+    RunStore.Factory stores = PackedRunStore::new;
 
     TestShard(ClusterSpec spec, LedgerLimits limits) {
         this(spec, limits, new MemoryFileStore());

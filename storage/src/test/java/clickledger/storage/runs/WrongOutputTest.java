@@ -87,7 +87,7 @@ class WrongOutputTest {
     @ParameterizedTest
     @ValueSource(ints = {1, Integer.MAX_VALUE})
     void aRollUpThatCountsAnAdTwiceIsNeverShown(int times) {
-        shard.stores = files -> new PackedRunStore(files, file -> new RollUps(file) {
+        shard.stores = (files, mends) -> new PackedRunStore(files, mends, file -> new RollUps(file) {
             @Override
             void add(Row entry) {
                 super.add(entry);
@@ -107,7 +107,7 @@ class WrongOutputTest {
 
     @Test
     void aMergeThatChangesAnEntryIsRefused() {
-        RunStore sound = new PackedRunStore(new MemoryFileStore());
+        RunStore sound = new PackedRunStore(new MemoryFileStore(), shard);
         List<Run> runs = LongStream.of(1, 2)
                 .mapToObj(publish -> {
                     RunStore.Packer packer = sound.pack();
@@ -122,7 +122,7 @@ class WrongOutputTest {
                 })
                 .toList();
         // The row is its cursor's own, and the next is decoded from it.
-        RunStore faulty = new PackedRunStore(new MemoryFileStore(), file -> new RollUps(file) {
+        RunStore faulty = new PackedRunStore(new MemoryFileStore(), shard, file -> new RollUps(file) {
             @Override
             void add(Row entry) {
                 entry.period ^= 2;
@@ -135,8 +135,8 @@ class WrongOutputTest {
 
     /** While there are faults left, the writer gets what {@code fault} makes of a line or an account, or nothing for null. */
     private void plantInStatements(UnaryOperator<Object> fault) {
-        shard.stores = files -> {
-            RunStore real = new PackedRunStore(files);
+        shard.stores = (files, mends) -> {
+            RunStore real = new PackedRunStore(files, mends);
             return (RunStore) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {RunStore.class}, (_, method, arguments) -> {
                         Object result = method.invoke(real, arguments);

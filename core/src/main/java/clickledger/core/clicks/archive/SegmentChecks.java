@@ -2,6 +2,7 @@ package clickledger.core.clicks.archive;
 
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.Optional;
@@ -60,6 +61,7 @@ record SegmentChecks(
         boolean justRestarted =
                 digests.doubts(segment.number()) && context.loop().elapsedMs() - openedMs < MIN_MS_BETWEEN_RESTARTS;
         if (copies.wroteItself(segment) && !justRestarted) {
+            context.mended(Derived.ARCHIVE_FILE, "it wrote segment " + segment.number() + " wrongly: " + fault);
             context.loop()
                     .orStop(CompletableFuture.failedFuture(
                             new DamagedFileException("segment " + segment.number(), problem)));

@@ -30,6 +30,7 @@ public final class PendingSums {
     private long bytes;
     private long deltas;
     private long revisions;
+    private int cutOff;
     private final long[] block = new long[BLOCK_ROWS * SUM_LONGS];
     private final long[] hashes = new long[BLOCK_ROWS];
 
@@ -49,7 +50,8 @@ public final class PendingSums {
     public void add(byte[] packed) {
         bytes += packed.length;
         DeltaRows rows = new DeltaRows(packed);
-        for (int count = unpack(rows); count > 0; count = unpack(rows)) {
+        for (int count = BLOCK_ROWS; count == BLOCK_ROWS; ) {
+            count = unpack(rows);
             while (2 * (size + count) > slots.length) {
                 resize(2 * slots.length);
             }
@@ -62,6 +64,22 @@ public final class PendingSums {
 
     public Load load() {
         return new Load(size, bytes, deltas, revisions);
+    }
+
+    /** Gives how many sums and cut-off rows are left out. Nothing may be added until the next {@link #clear}. */
+    int keepOnly(PossibleDeltas possible) {
+        int kept = 0;
+        for (int sum = 0; sum < size; sum++) {
+            if (possible.include(fields, sum * SUM_LONGS)) {
+                if (kept < sum) {
+                    System.arraycopy(fields, sum * SUM_LONGS, fields, kept * SUM_LONGS, SUM_LONGS);
+                }
+                kept++;
+            }
+        }
+        int leftOut = size - kept + cutOff;
+        size = kept;
+        return leftOut;
     }
 
     int size() {
@@ -79,6 +97,7 @@ public final class PendingSums {
         bytes = 0;
         deltas = 0;
         revisions = 0;
+        cutOff = 0;
         if (oversized) {
             resize(slots.length / 2);
         } else {
@@ -88,7 +107,7 @@ public final class PendingSums {
 
     private int unpack(DeltaRows rows) {
         int count = 0;
-        for (; count < BLOCK_ROWS && rows.next(); count++) {
+        for (; count < BLOCK_ROWS && next(rows); count++) {
             int at = count * SUM_LONGS;
             block[at + ADVERTISER] = rows.advertiserId();
             block[at + AD] = rows.adId();
@@ -100,6 +119,16 @@ public final class PendingSums {
         }
         deltas += count;
         return count;
+    }
+
+    /** The batch is committed, so a wrong bit in it must not stop every replica. */
+    private boolean next(DeltaRows rows) {
+        try {
+            return rows.next();
+        } catch (IndexOutOfBoundsException _) {
+            cutOff++;
+            return false;
+        }
     }
 
     /** Loads what a block will need, in loops that do nothing else, so that the cache misses overlap. */

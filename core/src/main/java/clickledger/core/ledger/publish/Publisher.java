@@ -7,6 +7,8 @@ import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
+import clickledger.core.replica.Derived;
+import clickledger.core.replica.ReplicaContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.ArrayList;
@@ -14,12 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Makes one draft into entries, chain links and a run. It runs off the loop. */
 public final class Publisher {
-    private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
     private final Draft draft;
     private final Map<Integer, Chain> chains;
@@ -43,9 +42,20 @@ public final class Publisher {
 
     /** Takes the sums, which hold those of the publish's deltas that the draft does not, and leaves them empty. */
     public static Result publish(
-            Draft draft, PendingSums sums, Map<Integer, Chain> chains, List<Run> earlierRuns, RunStore store) {
+            ReplicaContext context,
+            Draft draft,
+            PendingSums sums,
+            Map<Integer, Chain> chains,
+            List<Run> earlierRuns,
+            RunStore store) {
         Publisher publisher = new Publisher(draft, chains, store);
         draft.deltas().forEach(sums::add);
+        int leftOut = sums.keepOnly(PossibleDeltas.of(context.spec(), context.shard(), draft));
+        if (leftOut > 0) {
+            context.mended(
+                    Derived.BATCH,
+                    "publish " + draft.number() + " leaves out " + leftOut + " rows that no click can have made");
+        }
         new DeltaCoalescer(new SortedDeltas(sums, draft.period()), draft.netsVerdicts(), earlierRuns, publisher::add)
                 .run();
         sums.clear();
@@ -59,7 +69,9 @@ public final class Publisher {
         }
         // The chain must cover what is stored. Then other replicas' chains or the recount show whatever is wrong with
         // that.
-        LOG.error("Publish {} was not stored as it was hashed, and is hashed again", draft.number());
+        context.mended(
+                Derived.LEDGER_RUN,
+                "publish " + draft.number() + " was not stored as it was hashed, and is hashed again");
         Publisher again = new Publisher(draft, chains, store);
         for (RowCursor stored = result.run().entries(); stored.next(); ) {
             again.packer.add(stored.row());

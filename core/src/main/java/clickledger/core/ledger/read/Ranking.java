@@ -3,6 +3,7 @@ package clickledger.core.ledger.read;
 import clickledger.core.ledger.CountReads.AdTotal;
 import clickledger.core.ledger.CountReads.TopAds;
 import clickledger.core.ledger.store.AdTotals;
+import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Selection;
 import clickledger.core.ledger.store.Sum;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -126,5 +127,17 @@ public final class Ranking {
             places[place] = best.dequeueInt();
         }
         return places;
+    }
+
+    /** Whether its ads add up to the sum of the same entries by minute, which shares no totals with it. A part can't be told. */
+    public boolean addsUp(View view) {
+        if (!isWhole()) {
+            return true;
+        }
+        Sum byAd = new Sum();
+        IntStream.range(0, size()).forEach(ad -> byAd.add(totals.sum(ad)));
+        Sum byMinute = new Sum();
+        view.runs(selection::mayBeIn).forEach(run -> run.sum(selection, Run.Grouping.BY_MINUTE, byMinute::add));
+        return byAd.amounts().equals(byMinute.amounts());
     }
 }

@@ -2,10 +2,14 @@ package clickledger.core.ledger.shard;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatException;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.publish.Chain;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Derived;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -21,6 +25,27 @@ record LedgerCheckpoint(
             return new LedgerCheckpoint(Positions.Saved.initial(spec), List.of(), List.of(), List.of());
         }
         return Wire.decode(checkpoint.state(), LedgerCheckpoint.class);
+    }
+
+    /** Replicas merge runs and write statements at their own pace, so each of those is a claim of its own. */
+    static List<Claim> claims(Checkpoint checkpoint) {
+        LedgerCheckpoint state = Wire.decode(checkpoint.state(), LedgerCheckpoint.class);
+        if (!state.files().equals(checkpoint.files())) {
+            throw new FormatException("its state names other files than it lists");
+        }
+        return Stream.of(
+                        Stream.of(Claim.ofState(checkpoint, List.of(state.positions, state.chains))),
+                        Claim.ofNewest(
+                                Derived.LEDGER_RUN,
+                                state.runs,
+                                run -> run.file().name()),
+                        Claim.ofNewest(
+                                Derived.STATEMENT,
+                                state.statements,
+                                saved -> (saved.file() == null ? "the close of " : "the statement of ")
+                                        + BillingCalendar.name(saved.chain().period())))
+                .flatMap(claims -> claims)
+                .toList();
     }
 
     List<FileRef> files() {

@@ -1,6 +1,5 @@
 package clickledger.core.ledger.shard;
 
-import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.ListSealedFiles;
@@ -10,8 +9,11 @@ import clickledger.core.ledger.shard.LedgerCommand.Close;
 import clickledger.core.ledger.shard.LedgerCommand.Correct;
 import clickledger.core.ledger.shard.LedgerCommand.Gather;
 import clickledger.core.ledger.store.RunStore;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
@@ -19,9 +21,9 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,13 +54,22 @@ public final class LedgerReplica implements Replica {
         sealing = new SealHandler(context, positions, writer);
     }
 
-    public static Factory factory(Function<FileStore, RunStore> stores) {
-        return factory(stores, LedgerLimits.DEFAULT);
-    }
+    public static Factory factory(RunStore.Factory stores, LedgerLimits limits) {
+        return new Factory() {
+            @Override
+            public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
+                return new LedgerReplica(
+                        context,
+                        stores.open(context.files(), context),
+                        limits,
+                        LedgerCheckpoint.of(context.spec(), checkpoint));
+            }
 
-    public static Factory factory(Function<FileStore, RunStore> stores, LedgerLimits limits) {
-        return (context, checkpoint) -> new LedgerReplica(
-                context, stores.apply(context.files()), limits, LedgerCheckpoint.of(context.spec(), checkpoint));
+            @Override
+            public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
+                return LedgerCheckpoint.claims(checkpoint);
+            }
+        };
     }
 
     /** How far a checkpoint has applied each click shard's batches. */
@@ -84,6 +95,10 @@ public final class LedgerReplica implements Replica {
                         && !correct.adjustments().isEmpty()) {
                     publish();
                     writer.publish(positions.adjust(correct.period(), correct.round(), correct.adjustments()));
+                    context.mended(
+                            Derived.COUNTS,
+                            "the recount corrected " + correct.adjustments().size() + " windows of "
+                                    + BillingCalendar.name(correct.period()) + " in round " + correct.round());
                     checkpointIfDue(index);
                 }
             }
@@ -154,7 +169,7 @@ public final class LedgerReplica implements Replica {
                     leadersIntake();
                     yield sealing.close(close);
                 }
-                case ChainWatch.ReadHeads read -> CompletableFuture.completedFuture(writer.heads(read));
+
                 case SaveCheckpoint _ -> context.log(new LedgerCommand.Save());
                 case ListSealedFiles(int period) ->
                     CompletableFuture.completedFuture(new ListSealedFiles.Found(writer.filesThrough(period)));

@@ -7,7 +7,10 @@ import clickledger.core.ledger.publish.Draft;
 import clickledger.core.ledger.publish.PendingSums;
 import clickledger.core.ledger.publish.Publisher;
 import clickledger.core.ledger.store.RunStore;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.ReplicaContext;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +19,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out, in log order and off the loop, what {@link Positions} has decided: it makes drafts into runs and chain
@@ -31,13 +33,12 @@ final class LedgerWriter {
     private final Statements statements;
     private final StepQueue publishing;
     private final StepQueue saving;
-    private final ChainWatch watch;
 
     /** Used off the loop, by one step of {@link #publishing} at a time. */
     private final PendingSums sums = new PendingSums();
 
     private Map<Integer, Chain> chains = new TreeMap<>();
-    private @Nullable Chain lastClosed;
+
     private long drafts;
 
     private PendingSums.Load load = PendingSums.Load.NONE;
@@ -58,11 +59,8 @@ final class LedgerWriter {
         statements = new Statements(context, store, runSet, limits);
         state.chains().forEach(chain -> chains.put(chain.period(), chain));
         state.statements().forEach(statements::restore);
-        lastClosed = state.statements().isEmpty()
-                ? null
-                : state.statements().getLast().chain();
-        watch = new ChainWatch(context);
-        noteChains(state.positions().publishes());
+
+        attestChains(state.positions().publishes());
         runSet.startMerges();
     }
 
@@ -92,23 +90,22 @@ final class LedgerWriter {
         load = PendingSums.Load.NONE;
         drafts++;
         publishing.add(() -> runSet.read(
-                        context.loop()::background, view -> Publisher.publish(draft, sums, chains, view.runs(), store))
+                        context.loop()::background,
+                        view -> Publisher.publish(context, draft, sums, chains, view.runs(), store))
                 .thenAccept(result -> {
                     chains = new TreeMap<>(result.chains());
                     runSet.add(result.run(), draft.watermarkMs());
-                    noteChains(draft.number());
+                    attestChains(draft.number());
                 }));
     }
 
-    private void noteChains(long publish) {
-        watch.published(
-                publish,
-                Stream.concat(Stream.ofNullable(lastClosed), chains.values().stream())
-                        .toList());
-    }
-
-    ChainWatch.Heads heads(ChainWatch.ReadHeads request) {
-        return watch.heads(request);
+    /** A head covers all of its period's entries so far, so a wrong one shows in every later comparison. */
+    private void attestChains(long publish) {
+        chains.values()
+                .forEach(chain -> context.attest(Claim.of(
+                        Derived.LEDGER_RUN,
+                        "the chain of " + BillingCalendar.name(chain.period()) + " after publish " + publish,
+                        chain)));
     }
 
     void moveWatermark(long watermarkMs) {
@@ -117,8 +114,7 @@ final class LedgerWriter {
 
     void close(int period) {
         publishing.run(() -> {
-            lastClosed = chains.getOrDefault(period, Chain.empty(period));
-            statements.close(lastClosed);
+            statements.close(chains.getOrDefault(period, Chain.empty(period)));
             chains.remove(period);
         });
     }

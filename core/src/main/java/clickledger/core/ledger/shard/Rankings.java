@@ -6,9 +6,12 @@ import clickledger.core.ledger.read.Ranker;
 import clickledger.core.ledger.read.Ranking;
 import clickledger.core.ledger.read.TopAdsQuery;
 import clickledger.core.ledger.store.Selection;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Loop;
+import clickledger.core.replica.Mends;
+import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +38,7 @@ final class Rankings {
     private static final long UNWANTED_AFTER_MS = 2 * ANSWER_WITHIN_MS;
 
     private final Loop loop;
+    private final Mends mends;
     private final RunSet runSet;
     private final FairQueue queries;
     private final FairQueue large;
@@ -50,8 +54,9 @@ final class Rankings {
         volatile long askedMs;
     }
 
-    Rankings(Loop loop, RunSet runSet, FairQueue queries, LedgerLimits limits) {
-        this.loop = loop;
+    Rankings(ReplicaContext context, RunSet runSet, FairQueue queries, LedgerLimits limits) {
+        loop = context.loop();
+        mends = context;
         this.runSet = runSet;
         this.queries = queries;
         maxAds = limits.heldAds();
@@ -122,7 +127,27 @@ final class Rankings {
                                 == query.selection().advertiserId())
                 .toList();
         BooleanSupplier wanted = () -> loop.elapsedMs() - job.askedMs < UNWANTED_AFTER_MS;
-        return runSet.withView(view -> new Ranker(loop, view, query, maxAds, wanted).rank(relatives));
+        return runSet.withView(view -> rankChecked(new Ranker(loop, view, query, maxAds, wanted), relatives));
+    }
+
+    /** Later rankings start from this one, so a wrong sum would live for as long as anyone watches. */
+    private CompletableFuture<Ranking> rankChecked(Ranker ranker, List<Ranking> relatives) {
+        return ranker.rank(relatives)
+                .thenCompose(ranking -> loop.query(() -> ranking.addsUp(ranker.view()))
+                        .thenComposeAsync(
+                                addsUp -> {
+                                    if (addsUp) {
+                                        return CompletableFuture.completedFuture(ranking);
+                                    }
+                                    mends.mended(
+                                            Derived.RANKING,
+                                            "a ranking through publish "
+                                                    + ranking.selection().throughPublish()
+                                                    + " didn't add up, and is made again");
+                                    kept.removeAll(relatives);
+                                    return ranker.rank(List.of());
+                                },
+                                loop));
     }
 
     private Optional<Ranking> keptFor(TopAdsQuery query) {

@@ -41,7 +41,7 @@ final class ReadHandler {
         this.positions = positions;
         this.writer = writer;
         queries = new FairQueue(context.loop(), TURNS);
-        rankings = new Rankings(context.loop(), writer.runSet(), queries, limits);
+        rankings = new Rankings(context, writer.runSet(), queries, limits);
     }
 
     CompletableFuture<?> handle(String caller, Request<?> request) {

@@ -8,6 +8,7 @@ import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -19,15 +20,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The statements of closed periods. Each is written in the background, after the one before it, while publishing goes
  * on. It follows from entries that no longer change, so one that a checkpoint lacks is simply written again.
  */
 final class Statements {
-    private static final Logger LOG = LoggerFactory.getLogger(Statements.class);
+
     private static final long FIRST_PAUSE_MS = 1000;
     private static final long LONGEST_PAUSE_MS = 600_000;
 
@@ -132,7 +131,7 @@ final class Statements {
                     if (fault == null) {
                         return CompletableFuture.completedFuture(attempt.written());
                     }
-                    LOG.error("On node {}, {}", context.node(), fault);
+                    context.mended(Derived.STATEMENT, fault);
                     CompletableFuture<Done> paused = new CompletableFuture<>();
                     context.loop().schedule(pauseMs, () -> paused.complete(Done.DONE));
                     return paused.thenCompose(

@@ -1,7 +1,9 @@
 package clickledger.core.ledger.store;
 
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.ledger.Publish;
+import clickledger.core.replica.Mends;
 import java.util.List;
 
 /**
@@ -9,6 +11,11 @@ import java.util.List;
  * holds, so any replica's copy can replace a damaged one. Safe for any thread; opening reads nothing.
  */
 public interface RunStore {
+    /** Opens a replica's store. */
+    interface Factory {
+        RunStore open(FileStore files, Mends mends);
+    }
+
     /** Takes one publish's entries in key order. */
     interface Packer {
         void add(Row entry);

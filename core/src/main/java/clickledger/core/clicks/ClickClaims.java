@@ -1,0 +1,59 @@
+package clickledger.core.clicks;
+
+import clickledger.core.clicks.ClickShardStatus.Counters;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Derived;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** What sound replicas of a click shard have alike in their checkpoints. Undelivered batches and the sketch of hot ads are not among it. */
+final class ClickClaims {
+    /** Files that were mended or rebuilt have other names, since each replica decides when to make those. */
+    private static final Pattern LOCATOR = Pattern.compile("ids-\\d+\\.locator");
+
+    private static final Pattern VERDICT_RUN = Pattern.compile("histories-\\d+-\\d+\\.run");
+
+    private ClickClaims() {}
+
+    static List<Claim> of(Checkpoint checkpoint) {
+        SavedShard saved = SavedShard.decode(checkpoint.state());
+        ClickMachine.State machine = saved.machine();
+        Counters counted = machine.counters();
+        // How many rows the batches had follows from their tuning, which a release may change.
+        List<Long> totals = List.of(
+                machine.stampMs(),
+                machine.batches(),
+                counted.attempts(),
+                counted.clicks(),
+                counted.duplicates(),
+                counted.invalid(),
+                counted.late(),
+                counted.verdicts(),
+                counted.voided(),
+                counted.reinstated());
+        return Stream.of(
+                        Stream.of(Claim.ofState(checkpoint, totals)),
+                        files(Derived.ID_INDEX, checkpoint, LOCATOR),
+                        files(Derived.VERDICT_RUN, checkpoint, VERDICT_RUN),
+                        Claim.ofNewest(
+                                Derived.MANIFEST,
+                                saved.archive().days(),
+                                day -> day.part().name()),
+                        Claim.ofNewest(
+                                Derived.MANIFEST,
+                                saved.archive().listed(),
+                                segment -> "the listing of segment " + segment.number()))
+                .flatMap(claims -> claims)
+                .toList();
+    }
+
+    private static Stream<Claim> files(Derived kind, Checkpoint checkpoint, Pattern names) {
+        List<FileRef> files = checkpoint.files().stream()
+                .filter(file -> names.matcher(file.name()).matches())
+                .toList();
+        return Claim.ofNewest(kind, files, FileRef::name);
+    }
+}

@@ -1,0 +1,27 @@
+package clickledger.simulation;
+
+import clickledger.cluster.host.HostReport;
+import clickledger.core.replica.Derived;
+import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Node;
+import java.util.List;
+import java.util.Set;
+
+/** Sound replicas make the same of the same log, so none may have been outvoted unless a test planted a wrong value on it. */
+record MendAudit(Inspector inspector) {
+    /** These need no fault of the node that tells of them. */
+    private static final Set<String> BLAMELESS = Set.of(
+            Derived.COUNTS.label(), Derived.BATCH.label(), Derived.DECISION.label(), Derived.DAMAGED_FILE.label());
+
+    void run() {
+        for (Node node : inspector.world().nodes()) {
+            if (node.running() && !node.hasMiscounted()) {
+                List<HostReport.Mended> mends = node.report().mends().stream()
+                        .filter(mend -> !BLAMELESS.contains(mend.kind()))
+                        .toList();
+                inspector.checkEqual(
+                        mends, List.of(), Invariant.REPLICAS_AGREE, "what node " + node.id() + " has mended");
+            }
+        }
+    }
+}
