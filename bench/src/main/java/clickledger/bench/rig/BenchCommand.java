@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -39,8 +40,12 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
     @Mixin
     LoadOptions load = new LoadOptions(1, Duration.ofSeconds(30), 100);
 
-    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start (3).")
-    int nodes = 3;
+    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start (3; 1 for aged).")
+    @Nullable
+    Integer nodeCount;
+
+    @Option(names = "--days", paramLabel = "N", description = "For aged: the old cluster's age (${DEFAULT-VALUE}).")
+    int days = 1826;
 
     @Option(names = "--cores", paramLabel = "LIST", description = "The nodes' cores, as for taskset (all).")
     @Nullable
@@ -104,6 +109,11 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
         if (WarmStart.ofThisInstallation().filter(WarmStart::exists).isEmpty()) {
             output.progress("the nodes start cold; run clickledger prime first, as you would in production");
         }
+        if (load.scenario == Scenario.AGED) {
+            compareAges();
+            return 0;
+        }
+        int nodes = Objects.requireNonNullElse(nodeCount, 3);
         if (dayEnd.after != null && manualClock() != null) {
             throw new IllegalArgumentException("--seal-after needs the real clock");
         }
@@ -125,6 +135,29 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
             scratch.succeeded();
         }
         return 0;
+    }
+
+    private void compareAges() throws IOException {
+        if (fault.kind != null || dayEnd.after != null || tls || scratchOptions.keep || creation.manualClock != null) {
+            throw new IllegalArgumentException("aged takes no --fault, --seal-after, --tls, --keep or --manual-clock");
+        }
+        if (days < 1) {
+            throw new IllegalArgumentException("--days must be at least 1");
+        }
+        if (generatorCores != null && cores == null) {
+            throw new IllegalArgumentException("give --cores too, or a restarted node inherits --generator-cores");
+        }
+        if (generatorCores != null) {
+            Processes.pinThisProcess(generatorCores);
+        }
+        load.checkedAdvertisers = Math.min(load.checkedAdvertisers, AgedBench.CHECKED_ADVERTISERS);
+        load.rate = Objects.requireNonNullElse(load.rate, AgedBench.RATE);
+        int nodes = Objects.requireNonNullElse(nodeCount, 1);
+        new AgedBench(
+                        age -> new AgedCluster(age, nodes, creation.settings, scratchOptions.place, launch()),
+                        load,
+                        output)
+                .run(days);
     }
 
     /** The nodes take their heaps at once, as on machines of their own. */

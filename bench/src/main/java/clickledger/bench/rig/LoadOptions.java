@@ -160,6 +160,10 @@ final class LoadOptions {
     }
 
     LoadReport run(ClusterOptions cluster, Progress.Listener listener) throws IOException {
+        if (scenario == Scenario.AGED) {
+            throw new IllegalArgumentException(
+                    "the scenario " + scenario + " needs the clusters that bench makes itself");
+        }
         ProductionGuard.check(cluster, clicksOnly);
         if (clicksOnly) {
             LoadPlan plan = plan(false, () -> {
@@ -177,6 +181,16 @@ final class LoadOptions {
                     writer(cluster, target.manualClock()).open()) {
                 return new LoadRun(writer, plan, listener).against(target);
             }
+        }
+    }
+
+    /** As on the real clock, against a cluster whose manual clock stands still. */
+    LoadReport runInRealTime(ClusterOptions cluster, Progress.Listener listener) throws IOException {
+        try (ClickLedgerClient reader =
+                        cluster.client().connections(0, READ_CONNECTIONS).open();
+                ClickLedgerClient writer = writer(cluster, false).open()) {
+            Target target = new Target(reader);
+            return new LoadRun(writer, plan(false, target::clickShards), listener).inRealTime(target);
         }
     }
 

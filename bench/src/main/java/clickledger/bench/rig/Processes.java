@@ -40,6 +40,17 @@ final class Processes {
         run("sh", "-c", "kill -s " + signal + " " + process.pid());
     }
 
+    /** After a full collection. It needs the JDK's {@code jcmd}. */
+    static long liveHeapBytes(ProcessHandle jvm) {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        String total = run(jcmd, Long.toString(jvm.pid()), "GC.class_histogram").strip();
+        return Long.parseLong(total.substring(total.lastIndexOf(' ') + 1));
+    }
+
+    static void syncFileSystem(Path anyFile) {
+        run("sync", "-f", anyFile.toString());
+    }
+
     static void pinThisProcess(String cores) {
         run(
                 "taskset",
@@ -50,7 +61,7 @@ final class Processes {
                 Long.toString(ProcessHandle.current().pid()));
     }
 
-    private static void run(String... command) {
+    private static String run(String... command) {
         try {
             Process process =
                     new ProcessBuilder(command).redirectErrorStream(true).start();
@@ -58,6 +69,7 @@ final class Processes {
             if (process.onExit().join().exitValue() != 0) {
                 throw new IOException(String.join(" ", command) + " failed: " + said.strip());
             }
+            return said;
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }

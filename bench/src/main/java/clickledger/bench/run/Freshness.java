@@ -81,13 +81,14 @@ final class Freshness {
         // Unlike the traffic, a probe must be new even in a replay.
         long adId = now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
         String id = outside(stretch.mix().idle(), "probe-" + advertiserId + "-" + adId + "-");
-        long minuteMs = now.toEpochMilli() / MINUTE_MS * MINUTE_MS;
+        Instant eventTime = target.manualClock() ? Instant.ofEpochMilli(traffic.startMs()) : now;
+        long minuteMs = eventTime.toEpochMilli() / MINUTE_MS * MINUTE_MS;
         String range = "from=" + minuteMs + "&to=" + (minuteMs + MINUTE_MS);
         Probe probe = new Probe(
                 stretch.phase(),
                 System.nanoTime(),
                 "/v1/advertisers/" + advertiserId + "/ads/" + adId + "/counts?" + range);
-        sender.sendProbe(new Click(id, advertiserId, adId, now, 0, "freshness probe"));
+        sender.sendProbe(new Click(id, advertiserId, adId, eventTime, 0, "freshness probe"));
         return probe;
     }
 

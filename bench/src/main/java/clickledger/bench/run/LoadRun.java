@@ -58,10 +58,19 @@ public final class LoadRun {
         return manualClock ? onManualClock(target) : onRealClock(target);
     }
 
+    /** At the schedule's own pace, while a manual clock stands still. So the run must end within five minutes. */
+    public LoadReport inRealTime(Target target) {
+        Traffic traffic = traffic(target::unusedSeed, target::nowMs);
+        return inRealTime(target, traffic, System.nanoTime() + LEAD_MS * 1_000_000);
+    }
+
     private LoadReport onRealClock(Target target) {
         Traffic traffic = traffic(target::unusedSeed, () -> System.currentTimeMillis() + LEAD_MS);
+        return inRealTime(target, traffic, startNs(traffic));
+    }
+
+    private LoadReport inRealTime(Target target, Traffic traffic, long startNs) {
         LoadSender sender = new LoadSender(writer, traffic, plan.sending(), meter);
-        long startNs = startNs(traffic);
         LongSupplier offsetMs = () -> (System.nanoTime() - startNs) / 1_000_000;
         Crew observers = startDashboards(target, traffic, sender, offsetMs, startNs);
         new Freshness(target, traffic, meter, sender, offsetMs, () -> sending).start(observers, startNs);

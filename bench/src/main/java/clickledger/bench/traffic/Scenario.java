@@ -20,7 +20,9 @@ public enum Scenario {
     /** One partition idle, then one shard idle, then only clicks that are nearly 6 h late, then ordinary traffic. */
     IDLE_AND_STORM(Duration.ofMinutes(4)),
     /** Every second click is voided a week later. */
-    OLD_VERDICTS(Duration.ofSeconds(85));
+    OLD_VERDICTS(Duration.ofSeconds(85)),
+    /** The peak, on a young cluster and on one with a fabricated past. Only {@code bench} can make those. */
+    AGED(Duration.ofMinutes(1));
 
     public static final String WARM_UP = "warm-up";
 
@@ -58,7 +60,7 @@ public enum Scenario {
     public List<Stretch> stretches(double peak, Duration duration, Mix mix, IntSupplier clickShards) {
         long ms = duration.toMillis();
         return switch (this) {
-            case STEADY -> List.of(new Stretch("steady", ms, peak, mix));
+            case STEADY, AGED -> List.of(new Stretch("steady", ms, peak, mix));
             case DAY -> dailyCurve(peak, ms, mix);
             case VIRAL_AD ->
                 List.of(

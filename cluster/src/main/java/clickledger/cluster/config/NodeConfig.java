@@ -84,6 +84,15 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
         return settings.get(Setting.NODE_GENERATION);
     }
 
+    /** This node's own folder in {@code cold.dir}. */
+    public Path coldDir() {
+        return dataDir()
+                .resolve(settings().get(Setting.COLD_DIR))
+                .resolve(spec().clusterId())
+                .resolve("node-" + nodeId())
+                .normalize();
+    }
+
     /** A relative {@code data.dir} starts at the configuration folder. */
     public Path dataDir() {
         return configDir

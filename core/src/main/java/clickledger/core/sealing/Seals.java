@@ -16,12 +16,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a seal together from the recounts, the ledger shards' closes and the seal before it. */
-final class Seals {
+public final class Seals {
     private static final String NO_PREVIOUS_HASH = "0".repeat(64);
 
     private Seals() {}
 
-    static Seal of(
+    public static Seal of(
             ClusterSpec spec,
             int period,
             List<Result> recounts,
@@ -53,7 +53,7 @@ final class Seals {
         return withHash.apply(SealDocument.hash(spec, withHash.apply("")));
     }
 
-    static List<Long> firstInvoiceNumbers(List<ClosedPeriod> closes, @Nullable Seal previous) {
+    public static List<Long> firstInvoiceNumbers(List<ClosedPeriod> closes, @Nullable Seal previous) {
         long next = previous == null
                 ? 1
                 : previous.ledgers().getLast().firstInvoiceNumber()

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * a request that fails half-way leaves no shard behind for good.
  */
 public final class ClusterClock implements Concern {
+    /** The manual time, as it is logged and saved. */
     @Format("time.manual")
-    private record Time(long nowMs) {}
+    public record Time(long nowMs) {}
 
     private static final long HAND_ON_TIMEOUT_MS = 3000;
     private static final long RETRY_MS = 500;

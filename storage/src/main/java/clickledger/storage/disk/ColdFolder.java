@@ -91,7 +91,7 @@ public final class ColdFolder implements AutoCloseable {
     }
 
     /** The checksum goes before the extension, so that patterns such as {@code attempts-*.parquet} still match. */
-    private static String coldName(FileRef file) {
+    public static String coldName(FileRef file) {
         int dot = file.name().lastIndexOf('.');
         return new StringBuilder(file.name())
                 .insert(

@@ -45,7 +45,7 @@ public record ArchivedSegment(
         return firstPosition + files().stream().mapToLong(ArchiveFile::rows).sum();
     }
 
-    ArchivedSegment withDigest(RowsDigest matched) {
+    public ArchivedSegment withDigest(RowsDigest matched) {
         return new ArchivedSegment(number, firstPosition, firstStampMs, lastStampMs, attempts, verdicts, matched);
     }
 

@@ -38,7 +38,7 @@ final class DayCloser {
             writing = true;
             context.loop()
                     .orStop(context.loop()
-                            .background(() -> catalog.days().write(period, segments))
+                            .background(() -> ArchiveState.Day.write(context.files(), period, segments))
                             .thenAccept(day -> {
                                 catalog.close(day);
                                 copies.forgetClosedDays();

@@ -1,11 +1,7 @@
 package clickledger.core.clicks.archive;
 
 import clickledger.core.clicks.archive.ArchiveState.Day;
-import clickledger.core.io.CheckpointPart;
-import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.io.Format;
-import clickledger.core.io.Wire;
 import clickledger.core.model.BillingCalendar;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -16,9 +12,6 @@ import java.util.stream.Stream;
  * replica holds every file of these days. Any thread may read.
  */
 final class Days {
-    @Format("archive.day")
-    private record Lines(List<ArchivedSegment> segments) {}
-
     /** As far back as verdicts and recounts reach. */
     private static final int CACHED_DAYS = 64;
 
@@ -40,15 +33,6 @@ final class Days {
     long endSegment() {
         List<Day> known = days;
         return known.isEmpty() ? 0 : known.getLast().endSegment();
-    }
-
-    Day write(int period, List<ArchivedSegment> segments) {
-        List<FileRef> files = segments.stream()
-                .flatMap(segment -> segment.files().stream())
-                .map(ArchiveFile::ref)
-                .toList();
-        FileRef part = CheckpointPart.write(store, ArchiveNames.ofDay(period), Wire.pack(new Lines(segments)), files);
-        return new Day(period, segments.getLast().number() + 1, part);
     }
 
     /** On the loop only. */
@@ -75,13 +59,8 @@ final class Days {
                 .flatMap(day -> segments(day).stream());
     }
 
-    static List<ArchivedSegment> read(FileStore store, Day day) {
-        return Wire.unpack(CheckpointPart.read(store, day.part()).state(), Lines.class)
-                .segments();
-    }
-
     private List<ArchivedSegment> segments(Day day) {
-        List<ArchivedSegment> segments = cache.computeIfAbsent(day.period(), _ -> read(store, day));
+        List<ArchivedSegment> segments = cache.computeIfAbsent(day.period(), _ -> day.read(store));
         if (cache.size() > CACHED_DAYS) {
             cache.pollFirstEntry();
         }

@@ -32,7 +32,7 @@ public final class SoundCopies implements ArchivedRows {
         listed = new ArrayList<>(state.listed());
         for (ArchiveState.Day day : state.days()) {
             if (sound.contains(day.part().name())) {
-                listed.addAll(Days.read(store, day));
+                listed.addAll(day.read(store));
             }
         }
         for (ArchivedSegment segment : listed) {

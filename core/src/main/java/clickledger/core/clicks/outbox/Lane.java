@@ -18,7 +18,6 @@ final class Lane {
 
     /** A lane, for a checkpoint. */
     record State(long delivered, List<SpillFile> spilled, List<DeltaBatch> inline) {
-        static final State EMPTY = new State(0, List.of(), List.of());
 
         List<FileRef> files() {
             return spilled.stream().map(SpillFile::file).toList();

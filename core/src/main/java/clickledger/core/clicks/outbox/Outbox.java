@@ -21,7 +21,12 @@ public final class Outbox {
     /** The outbox, for a checkpoint. */
     public record State(List<Lane.State> lanes) {
         public static State empty(int ledgerShards) {
-            return new State(Collections.nCopies(ledgerShards, Lane.State.EMPTY));
+            return after(0, ledgerShards);
+        }
+
+        /** Every ledger shard has all batches up to that one. */
+        public static State after(long batch, int ledgerShards) {
+            return new State(Collections.nCopies(ledgerShards, new Lane.State(batch, List.of(), List.of())));
         }
 
         public List<Long> delivered() {

@@ -1,0 +1,51 @@
+package clickledger.bench.rig;
+
+import clickledger.bench.rig.past.Fabricator;
+import clickledger.bench.rig.past.Past;
+import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.local.Launch;
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
+import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.config.Setting;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A cluster of one shard that has run for some days at the full number of files. It is deleted when it is closed. */
+final class AgedCluster implements AutoCloseable {
+    /** Every age ends here, at a cut under the default zone and grace. */
+    private static final Instant END = Instant.parse("2027-01-01T06:15:00Z");
+
+    final ScratchCluster scratch;
+    final LocalCluster cluster;
+    final Past past;
+    final ClusterOptions address;
+    final ClickLedgerClient client;
+
+    /** It doesn't start the nodes. */
+    AgedCluster(int days, int nodes, Map<String, String> settings, ScratchCluster.Place place, Launch launch)
+            throws IOException {
+        Map<String, String> all = new HashMap<>(Map.of(Setting.MEMORY_HEAP.name(), "1g"));
+        all.putAll(settings);
+        all.put(Setting.SHARDS.name(), "1");
+        Instant created = END.minus(Duration.ofDays(days));
+        scratch = new ScratchCluster(place, false, new LocalCluster.Shape(nodes, created, all), launch);
+        cluster = scratch.cluster();
+        past = new Past(cluster.node(1).config().spec(), days, Past.FULL_SEGMENTS_PER_DAY, Past.FULL_REAL_DAYS);
+        for (LocalNode node : cluster.nodes()) {
+            Fabricator.seed(past, node.config());
+        }
+        Processes.syncFileSystem(cluster.directory());
+        address = ClusterOptions.of(cluster.directory());
+        client = address.client().open();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        scratch.close();
+    }
+}

@@ -1,0 +1,120 @@
+package clickledger.bench.rig.past;
+
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.host.Seeding;
+import clickledger.core.clicks.ClickShardStatus.Counters;
+import clickledger.core.clicks.SavedShard;
+import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Wire;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.ColdFolder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+
+/**
+ * Gives a node that has never started a {@link Past}, as a restore would. Every node of a cluster gets the same bytes.
+ * What is older than the node's {@code retention.hot} lies in its cold folder. Nothing is synced.
+ */
+public final class Fabricator {
+    private static final ShardId CLICKS = ShardId.click(0);
+    private static final ShardId LEDGER = ShardId.ledger(0);
+    private static final int THREADS = 5;
+
+    private final Past past;
+    private final NodeConfig config;
+    private final Seeding seeding;
+    private final int coldDays;
+
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private Fabricator(Past past, NodeConfig config) {
+        this.past = past;
+        this.config = config;
+        seeding = new Seeding(config);
+        coldDays = (int)
+                (past.days() - config.settings().get(Setting.RETENTION_HOT).toDays());
+    }
+
+    public static void seed(Past past, NodeConfig config) throws IOException {
+        new Fabricator(past, config).seed();
+        // Only a cluster with an origin begins its logs behind checkpoints.
+        config.definition().continuing(past.spec(), "fabricated").write(config.configDir());
+    }
+
+    private void seed() throws IOException {
+        PlainFolder clicks = new PlainFolder(Files.createDirectories(seeding.filesFolder(CLICKS)));
+        Path cold = coldFolder(CLICKS);
+        StandIns standIns = new StandIns(past);
+        try (ExecutorService pool = Executors.newFixedThreadPool(
+                THREADS, Thread.ofPlatform().name("fabricate-", 0).factory())) {
+            var real = CompletableFuture.supplyAsync(() -> new RealDays(past, clicks).write(), pool);
+            var earlier = CompletableFuture.supplyAsync(() -> standIns.writeManifests(clicks), pool);
+            CompletableFuture.allOf(
+                            start(() -> standIns.linkHot(clicks.directory(), cold, coldDays), pool),
+                            start(() -> standIns.linkCold(cold, coldDays), pool),
+                            start(this::bill, pool))
+                    .join();
+            installClicks(earlier.join(), real.join());
+        }
+    }
+
+    private void installClicks(List<ArchiveState.Day> earlier, RealDays.Result real) throws IOException {
+        ArchiveState archive = new ArchiveState(
+                Stream.concat(earlier.stream(), real.days().stream()).toList(), List.of());
+        long verdicts = past.firstSegment(past.days());
+        long attempts = past.endPosition() - verdicts;
+        SavedShard state = SavedShard.idle(
+                past.spec(),
+                past.endMs(),
+                (long) past.days() * BilledDays.RUNS_PER_DAY,
+                new Counters(attempts, attempts, 0, 0, 0, verdicts, 0, 0, 0, 0),
+                real.ids().state(),
+                archive);
+        seeding.install(
+                CLICKS,
+                Wire.encode(state),
+                Stream.concat(real.ids().files().stream(), archive.files().stream())
+                        .toList());
+    }
+
+    private void bill() throws IOException {
+        Path hot = Files.createDirectories(seeding.filesFolder(LEDGER));
+        BilledDays.Result billed = new BilledDays(past, new PlainFolder(hot)).write(coldDays);
+        Checkpoint ledger = billed.ledger();
+        Path cold = coldFolder(LEDGER);
+        for (FileRef file : billed.cold()) {
+            Path moved = Files.move(hot.resolve(file.name()), cold.resolve(ColdFolder.coldName(file)));
+            Files.createSymbolicLink(hot.resolve(file.name()), hot.relativize(moved));
+        }
+        seeding.install(LEDGER, ledger.state(), ledger.files());
+        seeding.install(ShardId.CONTROL, billed.control().state(), List.of());
+    }
+
+    private Path coldFolder(ShardId shard) throws IOException {
+        return Files.createDirectories(config.coldDir().resolve(shard.toString()));
+    }
+
+    private static CompletableFuture<Void> start(Step step, ExecutorService pool) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        step.run();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                pool);
+    }
+}
