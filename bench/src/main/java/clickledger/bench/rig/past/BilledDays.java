@@ -51,7 +51,8 @@ final class BilledDays {
                 ShardId.ledger(0),
                 spec,
                 files,
-                LedgerReplica.factory(store -> new FullRuns(new PackedRunStore(store))));
+                LedgerReplica.factory(
+                        (store, mends) -> new FullRuns(new PackedRunStore(store, mends)), LedgerLimits.DEFAULT));
         control = new OfflineReplica(ShardId.CONTROL, spec, new MemoryFileStore(), ControlReplica::new);
     }
 
@@ -101,7 +102,14 @@ final class BilledDays {
         long firstNumber = Seals.firstInvoiceNumbers(List.of(closed), previous).getFirst();
         Sealing.HashedPeriod hashed = ledger.ask(new Sealing.HashPeriod(period, firstNumber));
         Seal.ArchiveCut noFiles = new Seal.ArchiveCut(
-                past.firstPosition(past.firstSegment(day + 1)), 0, "0".repeat(64), List.of(), List.of(), 0L, 0L);
+                past.firstPosition(past.firstSegment(day + 1)),
+                0,
+                "0".repeat(64),
+                List.of(),
+                List.of(),
+                0L,
+                0L,
+                List.of());
         Recounting.Result recount = new Recounting.Result(sums.partitions(), closed.priorPeriod(), 0, 0, 0, 0, noFiles);
         previous = Seals.of(spec, period, List.of(recount), List.of(hashed), List.of(), previous);
         control.apply(new ControlContext.Entry("periods", previous));

@@ -2,7 +2,9 @@ package clickledger.bench.rig.past;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.host.ColdProgress;
 import clickledger.cluster.host.Seeding;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.clicks.ClickShardStatus.Counters;
 import clickledger.core.clicks.SavedShard;
 import clickledger.core.clicks.archive.ArchiveState;
@@ -68,6 +70,9 @@ public final class Fabricator {
                     .join();
             installClicks(earlier.join(), real.join());
         }
+        int moved = Math.clamp(coldDays, 0, past.firstRealDay());
+        new ColdProgress(new LocalDisk(config.dataDir()), CLICKS)
+                .write(new ColdProgress.Position(past.period(moved), past.firstSegment(moved)));
     }
 
     private void installClicks(List<ArchiveState.Day> earlier, RealDays.Result real) throws IOException {
