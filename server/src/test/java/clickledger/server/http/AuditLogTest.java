@@ -16,7 +16,7 @@ class AuditLogTest {
     private static final Caller BOOKS = new Caller("books", Role.FINANCE, null);
 
     private final List<String> lines = new ArrayList<>();
-    private long nowNs;
+    private long nowNs = TimeUnit.DAYS.toNanos(1);
     private final AuditLog log = new AuditLog(lines::add, () -> nowNs);
 
     @Test

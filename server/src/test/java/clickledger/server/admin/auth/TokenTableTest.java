@@ -1,0 +1,67 @@
+package clickledger.server.admin.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.replica.Done;
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenRequests.Create;
+import clickledger.core.tokens.TokenRequests.ReadChanges;
+import clickledger.core.tokens.TokenRequests.Revoke;
+import clickledger.server.http.FakeCluster;
+import clickledger.testkit.LoneControl;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What the token table does with requests that overlap or repeat. */
+class TokenTableTest {
+    private static final String ADMIN_SHA_256 = "admin's";
+    private static final Create OPS = new Create("ops", Role.OPERATOR, null, "ops's", "admin");
+
+    private CompletableFuture<Done> leading = CompletableFuture.completedFuture(Done.DONE);
+    private CompletableFuture<Done> committed = CompletableFuture.completedFuture(Done.DONE);
+
+    private final LoneControl control = new LoneControl(FakeCluster.SPEC) {
+        @Override
+        public CompletableFuture<Done> readBarrier() {
+            return leading;
+        }
+
+        @Override
+        public CompletableFuture<Object> propose(byte[] entry) {
+            return committed.thenCompose(_ -> super.propose(entry));
+        }
+    };
+
+    @Test
+    void aRepeatedCreationSucceedsOnlyWithTheSameSecret() {
+        Token first = control.ask(OPS);
+
+        assertThat(control.ask(OPS)).isEqualTo(first);
+        assertThatThrownBy(() -> control.ask(new Create("ops", Role.OPERATOR, null, "another", "admin")))
+                .hasMessage("there is or was a token named ops");
+    }
+
+    @Test
+    void ofTwoOperatorsWhoRevokeEachOtherAtOnceOneIsLeft() {
+        control.ask(OPS);
+        committed = new CompletableFuture<>();
+        CompletableFuture<Token> one = control.send(new Revoke("ops", "admin", ADMIN_SHA_256));
+        CompletableFuture<Token> other = control.send(new Revoke("admin", "ops", ADMIN_SHA_256));
+
+        committed.complete(Done.DONE);
+
+        assertThatThrownBy(CompletableFuture.allOf(one, other)::join).hasMessageContaining("the last operator token");
+        assertThat(control.ask(new ReadChanges(1, true)).tokens()).hasSize(1);
+    }
+
+    @Test
+    void onlyAReadThatMayBeStaleIsAnsweredWithoutAMajority() {
+        control.ask(OPS);
+        leading = new CompletableFuture<>();
+
+        assertThat(control.send(new ReadChanges(0, true))).isNotDone();
+        assertThat(control.ask(new ReadChanges(0, false)).tokens()).hasSize(1);
+    }
+}

@@ -1,0 +1,286 @@
+package clickledger.sealing;
+
+import static clickledger.core.model.BillingCalendar.DAY_MS;
+import static clickledger.sealing.SealingTest.CUT_MS;
+import static clickledger.sealing.SealingTest.PERIOD;
+import static clickledger.sealing.SealingTest.SPEC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.io.Wire;
+import clickledger.core.ledger.Amounts;
+import clickledger.core.ledger.Sealing;
+import clickledger.core.replica.ControlContext;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetFirstOwnPeriod;
+import clickledger.core.sealing.GetNumbering;
+import clickledger.core.sealing.GetPeriod;
+import clickledger.core.sealing.ListPeriods;
+import clickledger.core.sealing.PeriodStatus;
+import clickledger.core.sealing.Reconciliation;
+import clickledger.core.sealing.Recounting;
+import clickledger.core.sealing.Seal;
+import clickledger.core.time.SetClock;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Each comparison on the way to a seal, with the one wrong answer that only it stops. */
+class SealGuardsTest {
+    private static final Amounts CLICK = new Amounts(1, 0, BigInteger.valueOf(100));
+
+    private UnaryOperator<Object> tampering = UnaryOperator.identity();
+    private List<Integer> serving = List.of(0, 1, 2);
+    private int silentRecounter = -1;
+    private long bucketScanMs;
+    private final List<Integer> recountedOn = new ArrayList<>();
+
+    private final ScriptedCluster cluster = new ScriptedCluster(SPEC) {
+        @Override
+        Object answer(int node, Request<?> request) {
+            return tampering.apply(super.answer(node, request));
+        }
+
+        @Override
+        public List<Integer> servingNodes(ShardId shard) {
+            return serving;
+        }
+
+        @Override
+        public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
+            boolean isRecount = request instanceof Recounting.Recount;
+            if (isRecount) {
+                recountedOn.add(node);
+            }
+            if ((isRecount && node == silentRecounter)
+                    || (request instanceof Sealing.SumBuckets && timeoutMs < bucketScanMs)) {
+                CompletableFuture<R> silence = new CompletableFuture<>();
+                Refusal timeout = new Refusal(Refusal.Code.UNAVAILABLE, "no answer");
+                loop.schedule(timeoutMs, () -> silence.completeExceptionally(timeout));
+                return silence;
+            }
+            return super.callNode(node, request, timeoutMs);
+        }
+    };
+
+    @Test
+    void equalTotalsInOtherWindowsAreNotSealed() {
+        tamper(
+                Sealing.PartitionSums.class,
+                sums -> new Sealing.PartitionSums(
+                        sums.adjustments(),
+                        List.of(new Sealing.PartitionSum(
+                                0, sums.partitions().getFirst().total(), 1))));
+
+        assertHeldUpBy("their partitions differed, but no part of them does");
+        assertThat(cluster.answered).noneMatch(Sealing.ClosePeriod.class::isInstance);
+    }
+
+    @Test
+    void invoicesThatAddUpToAnotherTotalAreNotSealed() {
+        tamperWithCloses(closed -> with(closed, closed.total().minus(CLICK), closed.priorPeriod()));
+
+        assertHeldUpBy("closing ledger-0: its invoices add up to");
+    }
+
+    @Test
+    void invoicesThatPutAClickInAnotherPeriodAreNotSealed() {
+        tamperWithCloses(closed -> with(closed, closed.total(), CLICK));
+
+        assertHeldUpBy("prior-period lines are invoiced as");
+    }
+
+    @Test
+    void aCloseThatOnlyTheLeaderHasIsNotSealed() {
+        tamper(Sealing.ClosedPeriod.class, closed -> with(closed, closed.total(), CLICK));
+
+        assertHeldUpBy("other invoices on two replicas than on its leader");
+    }
+
+    @Test
+    void oneReplicasHashesAreNotSealed() {
+        serving = List.of(0);
+
+        assertHeldUpBy("no second replica of ledger-0 serves to confirm its invoices");
+        serving = List.of(0, 2);
+        cluster.loop.run(2000);
+        assertThat(status(PERIOD).seal()).isNotNull();
+    }
+
+    @Test
+    void oneReplicasRecountAdjustsNothing() {
+        Arrays.fill(cluster.ledgerClicks, 7);
+        serving = List.of(0);
+
+        assertHeldUpBy("a second recount of click-0 (no replica serves)");
+    }
+
+    @Test
+    void sumsThatOnlyTheLeaderHasAdjustNothing() {
+        cluster.ledgerClicks[0] = 7;
+        serving = List.of(1, 2);
+
+        assertHeldUpBy("other sums on two replicas than on its leader");
+    }
+
+    @Test
+    void bucketsThatAnotherLeaderHasAdjustedMeanwhileAdjustNothing() {
+        Arrays.fill(cluster.ledgerClicks, 7);
+        tamper(Sealing.BucketSums.class, sums -> new Sealing.BucketSums(sums.adjustments() + 1, sums.buckets()));
+
+        assertHeldUpBy("ledger-0 was adjusted meanwhile");
+    }
+
+    @Test
+    void windowsThatAnotherLeaderHasAdjustedMeanwhileAdjustNothing() {
+        Arrays.fill(cluster.ledgerClicks, 7);
+        tamper(Sealing.WindowSums.class, sums -> new Sealing.WindowSums(sums.adjustments() + 1, sums.windows()));
+
+        assertHeldUpBy("ledger-0 was adjusted meanwhile");
+    }
+
+    @Test
+    void anAdjustmentSaysWhatWasCountedAndWhere() {
+        Arrays.fill(cluster.ledgerClicks, 7);
+
+        advanceTo(CUT_MS);
+
+        assertThat(cluster.answered)
+                .filteredOn(Sealing.Adjust.class::isInstance)
+                .map(Sealing.Adjust.class::cast)
+                .singleElement()
+                .satisfies(adjust -> {
+                    assertThat(adjust.round()).isOne();
+                    assertThat(adjust.adjustments().getFirst().evidence())
+                            .isEqualTo("the archive bills 5 clicks, 0 voided, 500 micros; the ledger billed 7 clicks,"
+                                    + " 0 voided, 700 micros; recounted on nodes [0] and [1]");
+                });
+    }
+
+    @Test
+    void aScanThatTakesAMinuteIsGivenTheTime() {
+        Arrays.fill(cluster.ledgerClicks, 7);
+        bucketScanMs = 60_000;
+
+        advanceTo(CUT_MS);
+        cluster.loop.run(60_000);
+
+        assertThat(status(PERIOD).seal().recount().adjustments()).isOne();
+    }
+
+    @Test
+    void aSilentNodeIsAskedForAWhileAndThenTheNext() {
+        silentRecounter = 0;
+
+        advanceTo(CUT_MS);
+
+        assertThat(recountedOn).containsExactly(0, 0, 1);
+        assertThat(status(PERIOD).seal()).isNotNull();
+    }
+
+    @Test
+    void theSealAccountsForEveryAttempt() {
+        Amounts total = new Amounts(5, 30, BigInteger.valueOf(500));
+        Amounts prior = new Amounts(2, 10, BigInteger.valueOf(200));
+        List<Sealing.PartitionSum> partitions = List.of(new Sealing.PartitionSum(0, total, 7));
+        tamperWithCloses(closed -> with(closed, total, prior));
+        tamper(Sealing.PartitionSums.class, _ -> new Sealing.PartitionSums(0, partitions));
+        tamper(
+                Recounting.Progress.class,
+                sound -> new Recounting.Progress(new Recounting.Result(
+                        partitions, prior, 100, 1000, 4, 6, sound.result().archive())));
+
+        advanceTo(CUT_MS);
+
+        BigInteger cost = total.costMicros();
+        assertThat(status(PERIOD).seal().recount())
+                .isEqualTo(new Reconciliation(
+                        3 + 20 + 100 + 1000,
+                        100,
+                        1000,
+                        4,
+                        20,
+                        2,
+                        prior.costMicros(),
+                        5,
+                        cost,
+                        6,
+                        5,
+                        cost,
+                        0,
+                        0,
+                        BigInteger.ZERO));
+    }
+
+    @Test
+    void aFormerLeadersSealOfASealedPeriodChangesNothing() {
+        advanceTo(CUT_MS);
+        Seal seal = status(PERIOD).seal();
+
+        cluster.propose(Wire.encode(new ControlContext.Entry("periods", seal)));
+
+        assertThat(status(PERIOD + 1).seal()).isNull();
+    }
+
+    @Test
+    void knowsEachPeriodFromTheFirstToToday() {
+        advanceTo(CUT_MS + 2 * DAY_MS);
+
+        assertThat(cluster.ask(new ListPeriods(PERIOD + 1, 2)))
+                .isEqualTo(new ListPeriods.Page(List.of(status(PERIOD + 1), status(PERIOD + 2)), PERIOD + 3));
+        assertThat(cluster.ask(new GetNumbering(0, List.of(PERIOD + 2, PERIOD))).periods())
+                .containsExactly(new GetNumbering.Numbering("test", 3), new GetNumbering.Numbering("test", 1));
+        assertThat(cluster.ask(new GetFirstOwnPeriod()).period()).isEqualTo(PERIOD);
+        for (int period : List.of(PERIOD - 1, PERIOD + 4)) {
+            assertThatThrownBy(() -> status(period)).hasMessageContaining("run from 2027-07-01 to 2027-07-04");
+        }
+    }
+
+    private <T> void tamper(Class<T> type, UnaryOperator<T> change) {
+        UnaryOperator<Object> earlier = tampering;
+        tampering = answer -> type.isInstance(answer) ? change.apply(type.cast(answer)) : earlier.apply(answer);
+    }
+
+    /** On every replica. */
+    private void tamperWithCloses(UnaryOperator<Sealing.ClosedPeriod> change) {
+        tamper(Sealing.ClosedPeriod.class, change);
+        tamper(
+                Sealing.HashedPeriod.class,
+                hashed -> new Sealing.HashedPeriod(
+                        change.apply(hashed.closed()), hashed.invoicesRoot(), hashed.evidenceHash()));
+    }
+
+    private static Sealing.ClosedPeriod with(Sealing.ClosedPeriod closed, Amounts total, Amounts priorPeriod) {
+        return new Sealing.ClosedPeriod(
+                closed.period(),
+                closed.chainHead(),
+                closed.entries(),
+                closed.adjustments(),
+                total,
+                priorPeriod,
+                closed.adjusted(),
+                closed.invoices());
+    }
+
+    private void assertHeldUpBy(String problem) {
+        advanceTo(CUT_MS);
+
+        assertThat(status(PERIOD).waitingFor()).anyMatch(line -> line.contains(problem));
+        assertThat(cluster.answered).noneMatch(Sealing.Adjust.class::isInstance);
+    }
+
+    private void advanceTo(long nowMs) {
+        cluster.ask(new SetClock(nowMs));
+        cluster.loop.run(60_000);
+    }
+
+    private PeriodStatus status(int period) {
+        return cluster.ask(new GetPeriod(period));
+    }
+}
