@@ -98,7 +98,7 @@ public final class Database implements AutoCloseable {
     }
 
     /** With {@code byName} the files may differ in their columns, and one that a file lacks is null there. */
-    static String parquet(Collection<Path> files, boolean byName) {
+    public static String parquet(Collection<Path> files, boolean byName) {
         return files.stream()
                 .map(Database::pattern)
                 .collect(joining(

@@ -10,9 +10,11 @@ import java.util.Map;
  * @param positionsHash stands for the set of its positions
  * @param strays how many rows have an id of another shard
  */
-record FileContents(long rows, long positionsHash, long firstStampMs, long lastStampMs, long digest, long strays) {
+public record FileContents(
+        long rows, long positionsHash, long firstStampMs, long lastStampMs, long digest, long strays) {
     /** By the files' places in {@code table}, which is SQL for their rows of one kind. */
-    static Map<Integer, FileContents> read(Database database, SegmentFiles.Kind kind, String table, ShardShare shard) {
+    public static Map<Integer, FileContents> read(
+            Database database, SegmentFiles.Kind kind, String table, ShardShare shard) {
         database.set("rows", table);
         database.set("digest", RowDigests.define(database, kind.label() + "_digest", shard));
         Map<Integer, FileContents> files = new HashMap<>();

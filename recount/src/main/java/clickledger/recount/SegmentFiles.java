@@ -49,7 +49,7 @@ public record SegmentFiles(
         }
 
         /** The columns that the rules read. */
-        List<String> judgedColumns() {
+        public List<String> judgedColumns() {
             return List.of((this == ATTEMPTS
                             ? "position stamp_ms click_id advertiser_id ad_id event_time_ms cost_micros"
                             : "position stamp_ms verdict_id click_id action event_time_ms advertiser_id rules_version")

@@ -9,11 +9,13 @@ import clickledger.support.Command;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -39,7 +41,8 @@ record ForgedExport(Path folder) {
         changeSeal(seal -> {
             seal.put("format", 1).remove(List.of("rules_version", "series", "gaps"));
             seal.get("click_shards")
-                    .forEach(shard -> ((ObjectNode) shard).remove(List.of("rows_digest_from", "rows_digest")));
+                    .forEach(shard ->
+                            ((ObjectNode) shard).remove(List.of("rows_digest_from", "rows_digest", "carried")));
             seal.get("ledger_shards")
                     .forEach(shard -> ((ObjectNode) shard).remove(List.of("invoices_root", "evidence_sha256")));
         });
@@ -73,7 +76,17 @@ record ForgedExport(Path folder) {
                 SortedMap<String, String> own = new TreeMap<>();
                 all.subMap(prefix, prefix + "~")
                         .forEach((name, hash) -> own.put(name.substring(prefix.length()), hash));
-                ((ObjectNode) seal.get("click_shards").get(shard)).put("files_sha256", Hashing.of(Hashing.list(own)));
+                ObjectNode sealed = (ObjectNode) seal.get("click_shards").get(shard);
+                for (JsonNode carried : sealed.path("carried")) {
+                    String name = carried.get("name").asString();
+                    ((ObjectNode) carried)
+                            .put("sha256", own.remove(name))
+                            .put(
+                                    "rows",
+                                    Long.parseLong(sql("SELECT count(*) FROM '" + prefix + name + "'")
+                                            .getFirst()));
+                }
+                sealed.put("files_sha256", Hashing.of(Hashing.list(own)));
             }
         });
     }
@@ -84,12 +97,31 @@ record ForgedExport(Path folder) {
                 .toList();
     }
 
-    /** With the hash of its seal as the trusted one. */
-    Command verify(Path... earlier) throws IOException {
+    /** Runs SQL as if in the export's folder, and gives the values of its last statement. */
+    List<String> sql(String script) {
+        List<String> values = new ArrayList<>();
+        try (Database database = new Database(new Limits(1, 1 << 28, 1 << 28), folder.resolveSibling("spill"))) {
+            database.query("SET file_search_path = '" + folder + "';" + script, row -> {
+                for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+                    values.add(row.getString(column));
+                }
+            });
+        }
+        return values;
+    }
+
+    /** The clicks and their cost, by the SQL of docs/audit.md. */
+    List<Long> totalByTheManual() throws IOException {
+        String script = Files.readString(Path.of("../docs/audit.md")).replaceAll("(?s).*```sql(.*?)```.*", "$1");
+        return sql(script).stream().map(Long::valueOf).toList();
+    }
+
+    /** With the hash of its seal as the trusted one, and after these other arguments. */
+    Command verify(Object... before) throws IOException {
         Files.writeString(folder.resolve("SHA256SUMS"), Hashing.list(hashes()));
         return clickledger(
                 "verify --seal-hash " + Hashing.of(folder.resolve("seal.json")),
-                Stream.concat(Stream.of(earlier), Stream.of(folder)).toArray());
+                Stream.concat(Stream.of(before), Stream.of(folder)).toArray());
     }
 
     private SortedMap<String, String> hashes() throws IOException {

@@ -13,8 +13,6 @@ import clickledger.client.Verdict;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
-import clickledger.recount.Database;
-import clickledger.recount.Limits;
 import clickledger.server.node.Node;
 import clickledger.server.node.Replicas;
 import clickledger.support.Command;
@@ -27,7 +25,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -334,8 +331,8 @@ class SealAndAuditTest {
     @ParameterizedTest
     @CsvSource({LONG_DAY, NEXT_DAY, EMPTY_DAY})
     void theManualsSqlGivesTheSealedTotal(String day) throws IOException {
-        String script = Files.readString(Path.of("../docs/audit.md")).replaceAll("(?s).*```sql(.*?)```.*", "$1");
-        assertThat(sql(day, script)).map(Long::parseLong).isEqualTo(figures(period(day), "clicks", "cost_micros"));
+        assertThat(new ForgedExport(folder.resolve(day)).totalByTheManual())
+                .isEqualTo(figures(period(day), "clicks", "cost_micros"));
     }
 
     private static Replica.Factory replicas(NodeConfig config, ShardId shard) {
@@ -375,17 +372,8 @@ class SealAndAuditTest {
         return count;
     }
 
-    /** Runs SQL as if in the export's folder, and gives the values of its last statement. */
     private static List<String> sql(String day, String script) {
-        List<String> values = new ArrayList<>();
-        try (Database database = new Database(new Limits(1, 1 << 28, 1 << 28), folder.resolve("spill"))) {
-            database.query("SET file_search_path = '" + folder.resolve(day) + "';" + script, row -> {
-                for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
-                    values.add(row.getString(column));
-                }
-            });
-        }
-        return values;
+        return new ForgedExport(folder.resolve(day)).sql(script);
     }
 
     private static void assertFails(String message, Object... arguments) {

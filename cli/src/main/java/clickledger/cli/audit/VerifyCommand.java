@@ -41,6 +41,13 @@ public final class VerifyCommand implements Callable<Integer> {
     private @Nullable String sealHash;
 
     @Option(
+            names = "--earlier",
+            paramLabel = "DIR",
+            description =
+                    "An earlier export, or a folder of them, to check the carried old rows against. May be repeated.")
+    private List<Path> earlier = new ArrayList<>();
+
+    @Option(
             names = "--memory-mib",
             paramLabel = "N",
             description = "Memory for the recount (default: ${DEFAULT-VALUE}).")
@@ -55,13 +62,17 @@ public final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Limits limits = new Limits(Runtime.getRuntime().availableProcessors(), (long) memoryMib << 20, SPILL_BYTES);
-        List<Path> exports = new ArrayList<>();
-        for (Path folder : folders) {
-            exports.addAll(SharedFolder.exportsAt(folder));
-        }
-        List<Verified> periods = new Verifier(limits, scratch).verify(exports, sealHash);
+        List<Verified> periods = new Verifier(limits, scratch).verify(exportsAt(folders), exportsAt(earlier), sealHash);
         output.report(new Report(periods), _ -> periods.forEach(this::print));
         return 0;
+    }
+
+    private static List<Path> exportsAt(List<Path> paths) throws IOException {
+        List<Path> exports = new ArrayList<>();
+        for (Path path : paths) {
+            exports.addAll(SharedFolder.exportsAt(path));
+        }
+        return exports;
     }
 
     private void print(Verified period) {
@@ -76,6 +87,11 @@ public final class VerifyCommand implements Callable<Integer> {
                 period.adjustments(),
                 period.series(),
                 period.sealHash());
+        if (period.carriedRows() > 0) {
+            output.line(
+                    "%s carries %,d old rows, of which %,d were found in earlier exports.",
+                    period.period(), period.carriedRows(), period.comparedRows());
+        }
         for (SealedPeriod.Gap gap : period.gaps()) {
             output.line(
                     "%s follows a restore: it lacks whatever cluster %s confirmed from %s on. %s accepted that.",

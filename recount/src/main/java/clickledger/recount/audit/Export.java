@@ -48,8 +48,13 @@ final class Export {
         if (!hashes.containsKey(SEAL)) {
             throw new BrokenArchiveException(SEAL, "is missing");
         }
-        seal = SealedPeriod.parse(Files.readAllBytes(folder.resolve(SEAL)));
+        seal = sealOf(folder);
         checkNames();
+    }
+
+    /** Checks nothing else of the export. */
+    static SealedPeriod sealOf(Path folder) throws IOException {
+        return SealedPeriod.parse(Files.readAllBytes(folder.resolve(SEAL)));
     }
 
     /** Looks through every file but the list of checksums. A reader's patterns follow links, so this does too. */

@@ -19,6 +19,7 @@ final class ExportedArchive {
         String folder = Export.clickFolder(shard);
         SortedMap<String, String> hashes = export.under(folder);
         SealedPeriod.ClickShard sealed = export.seal().clickShards().get(shard);
+        sealed.carriedFiles().forEach(file -> hashes.remove(file.name()));
         if (!Hashing.of(Hashing.list(hashes)).equals(sealed.filesSha256())) {
             throw new BrokenArchiveException(
                     folder, "doesn't hold the " + sealed.files() + " files that the seal names");
@@ -70,7 +71,7 @@ final class ExportedArchive {
         return name.substring(0, name.lastIndexOf('-'));
     }
 
-    private static SegmentFiles join(SegmentFiles one, SegmentFiles other) {
+    static SegmentFiles join(SegmentFiles one, SegmentFiles other) {
         return new SegmentFiles(
                 one.number(),
                 Math.min(one.firstPosition(), other.firstPosition()),

@@ -6,6 +6,7 @@ import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Counts;
 import clickledger.recount.Database;
 import clickledger.recount.Limits;
+import clickledger.recount.OldRows;
 import clickledger.recount.PeriodRecount;
 import clickledger.recount.Scratch;
 import clickledger.recount.SegmentFiles;
@@ -17,10 +18,18 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Recounts an export's archive, and compares the result with the seal, the ledger's entries and the invoice lines. */
 final class RecountCheck {
+    /** What one click shard bills. Each partition's totals have a digest of its windows. */
+    record Outcome(Map<Integer, Totals> partitions, Totals priorPeriods, Counts counts) {
+        Outcome(PeriodRecount recount) {
+            this(recount.partitions(), recount.priorPeriods(), recount.counts());
+        }
+    }
+
     /** A retraction reaches a void of 60 days before, and that a click of 60 days before it. */
     private static final int OLDEST_SERVICE_DAYS = 130;
 
@@ -43,13 +52,9 @@ final class RecountCheck {
         this.scratch = scratch;
     }
 
-    void recount(int shard, List<SegmentFiles> segments) {
-        try (PeriodRecount recount = new PeriodRecount(
-                seal.borders(),
-                new ShardShare(shard, seal.clickShards().size()),
-                export::path,
-                limits,
-                scratch.resolve("work"))) {
+    /** Adds a click shard's recount from the export alone. */
+    Outcome recount(int shard, List<SegmentFiles> segments, OldRows.Carried carried) {
+        try (PeriodRecount recount = open(shard, carried)) {
             recount.advance(_ -> segments, seal.cutMs());
             checkDigest(shard, recount);
             total = recount.partitions().values().stream().reduce(total, Totals::plus);
@@ -64,7 +69,30 @@ final class RecountCheck {
                         + "::DECIMAL(38,0) FROM lines) TO ${file} (FORMAT parquet)");
                 recountedLines.add(file);
             });
+            return new Outcome(recount);
         }
+    }
+
+    /**
+     * Recounts the shard again with the files of earlier exports. It finds for itself which old rows matter, so one
+     * that was not carried shows as a difference.
+     *
+     * @param rest the carried rows that those files lack
+     */
+    void checkNoRowIsMissing(int shard, Outcome alone, List<SegmentFiles> known, OldRows.Carried rest) {
+        try (PeriodRecount recount = open(shard, rest)) {
+            recount.advance(_ -> known, seal.cutMs());
+            if (!new Outcome(recount).equals(alone)) {
+                throw new BrokenArchiveException(
+                        Export.clickFolder(shard),
+                        "lacks old rows that earlier exports hold, and that change its recount");
+            }
+        }
+    }
+
+    private PeriodRecount open(int shard, OldRows.Carried carried) {
+        ShardShare share = new ShardShare(shard, seal.clickShards().size());
+        return new PeriodRecount(seal.borders(), share, export::path, limits, scratch.resolve("work"), carried);
     }
 
     private void checkDigest(int shard, PeriodRecount recount) {

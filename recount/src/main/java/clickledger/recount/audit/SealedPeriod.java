@@ -6,6 +6,7 @@ import clickledger.recount.Rules;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -56,7 +57,16 @@ public record SealedPeriod(
             int files,
             String filesSha256,
             @Nullable Long rowsDigestFrom,
-            @Nullable String rowsDigest) {}
+            @Nullable String rowsDigest,
+            @Nullable List<CarriedFile> carried) {
+        /** An export of format 1 has the whole files instead. */
+        List<CarriedFile> carriedFiles() {
+            return Objects.requireNonNullElse(carried, List.of());
+        }
+    }
+
+    /** The old attempts, or the old verdicts, that the recount looked up. */
+    public record CarriedFile(String name, String sha256, long rows) {}
 
     public record LedgerShard(
             String chainHead,

@@ -55,13 +55,16 @@ final class ShapeCheck {
     private void checkEmpty(SegmentFiles.Kind kind) {
         String name = Export.emptyFile(kind);
         select(name);
-        require(columns(kind.noRows()).containsAll(columns("${rows}")), name, "has other columns than an archive file");
+        require(
+                columns(database, kind.noRows()).containsAll(columns(database, "${rows}")),
+                name,
+                "has other columns than an archive file");
         require(database.number("SELECT count(*) FROM ${rows}") == 0 && statedRows() == 0, name, "is not empty");
     }
 
     private void checkPart(String name, Table table) {
         select(name);
-        List<String> columns = columns("${rows}");
+        List<String> columns = columns(database, "${rows}");
         String found = String.join(", ", columns);
         boolean older =
                 !export.seal().commitsToTables() && table.definition().equals(found + INVOICE_COLUMNS_SINCE_FORMAT_2);
@@ -130,7 +133,8 @@ final class ShapeCheck {
         return database.number("SELECT num_rows FROM parquet_file_metadata(${file})");
     }
 
-    private List<String> columns(String table) {
+    /** Each as its name and its type. */
+    static List<String> columns(Database database, String table) {
         List<String> columns = new ArrayList<>();
         database.query("DESCRIBE FROM " + table, row -> columns.add(row.getString(1) + " " + row.getString(2)));
         return columns;

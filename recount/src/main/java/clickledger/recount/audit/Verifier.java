@@ -4,6 +4,7 @@ import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.Database;
 import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
+import clickledger.recount.OldRows;
 import clickledger.recount.Scratch;
 import clickledger.recount.SegmentFiles;
 import java.io.IOException;
@@ -12,7 +13,9 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks exported periods with no cluster. It changes nothing in them, and needs no right to. */
@@ -20,6 +23,8 @@ public final class Verifier {
     /**
      * A period that passed every check.
      *
+     * @param carriedRows the old rows that it carries
+     * @param comparedRows how many of those the earlier exports hold too
      * @param gaps the restores that the period followed
      */
     public record Verified(
@@ -33,6 +38,8 @@ public final class Verifier {
             BigInteger costMicros,
             long invoices,
             long adjustments,
+            long carriedRows,
+            long comparedRows,
             List<SealedPeriod.Gap> gaps) {}
 
     private final Limits limits;
@@ -46,10 +53,12 @@ public final class Verifier {
     /**
      * Checks each export, and that each follows the one before it.
      *
+     * @param evidence further exports. Those of earlier periods are not recounted, but vouch for the old rows.
      * @param lastSealHash what the hash of the last export's seal must be, if that is known
      * @throws BrokenArchiveException at the first thing that is wrong
      */
-    public List<Verified> verify(List<Path> folders, @Nullable String lastSealHash) throws IOException {
+    public List<Verified> verify(List<Path> folders, List<Path> evidence, @Nullable String lastSealHash)
+            throws IOException {
         if (lastSealHash != null) {
             String found = Hashing.of(folders.getLast().resolve(Export.SEAL));
             if (!found.equalsIgnoreCase(lastSealHash)) {
@@ -57,16 +66,16 @@ public final class Verifier {
             }
         }
         List<Verified> verified = new ArrayList<>();
-        SharedFiles shared = new SharedFiles();
+        KnownArchive known = new KnownArchive();
+        addEvidence(evidence, folders.getFirst(), known);
         Export previous = null;
         for (Path folder : folders) {
             try (Scratch scratch = new Scratch(scratchParent)) {
                 Export export = new Export(folder, limits.threads());
-                verified.add(verify(export, scratch));
+                verified.add(verify(export, known, scratch));
                 if (previous != null) {
                     checkFollows(previous, export, scratch);
                 }
-                shared.add(export);
                 previous = export;
             } catch (BrokenArchiveException broken) {
                 throw folders.size() == 1 ? broken : broken.in(folder);
@@ -75,18 +84,42 @@ public final class Verifier {
         return verified;
     }
 
-    private Verified verify(Export export, Scratch scratch) {
+    /** Takes the exports from before the first that is to be verified. Where periods are neighbours, their seals must be too. */
+    private void addEvidence(List<Path> evidence, Path first, KnownArchive known) throws IOException {
+        if (evidence.isEmpty()) {
+            return;
+        }
+        SealedPeriod later = Export.sealOf(first);
+        NavigableMap<LocalDate, Path> byPeriod = new TreeMap<>();
+        for (Path folder : evidence) {
+            byPeriod.put(Export.sealOf(folder).period(), folder);
+        }
+        for (Path folder : byPeriod.headMap(later.period(), false).reversed().values()) {
+            try (Scratch scratch = new Scratch(scratchParent);
+                    Database database = open(scratch)) {
+                Export export = new Export(folder, limits.threads());
+                if (export.seal().period().plusDays(1).equals(later.period())) {
+                    requireFollows(export, later);
+                }
+                for (int shard = 0; shard < export.seal().clickShards().size(); shard++) {
+                    known.add(export, shard, ExportedArchive.segments(export, shard, database));
+                }
+                later = export.seal();
+            } catch (BrokenArchiveException broken) {
+                throw broken.in(folder);
+            }
+        }
+    }
+
+    private Verified verify(Export export, KnownArchive known, Scratch scratch) {
         SealedPeriod seal = export.seal();
         try (Database database = open(scratch)) {
             new ShapeCheck(export, database).run();
         }
         RecountCheck recount = new RecountCheck(export, limits, scratch);
+        long comparedRows = 0;
         for (int shard = 0; shard < seal.clickShards().size(); shard++) {
-            List<SegmentFiles> segments;
-            try (Database database = open(scratch)) {
-                segments = ExportedArchive.segments(export, shard, database);
-            }
-            recount.recount(shard, segments);
+            comparedRows += checkClickShard(export, shard, recount, known, scratch);
         }
         long first = seal.ledgerShards().getFirst().firstInvoiceNumber();
         long invoices = 0;
@@ -114,16 +147,53 @@ public final class Verifier {
                 seal.costMicros(),
                 invoices,
                 seal.recount().adjustments(),
+                seal.clickShards().stream()
+                        .flatMap(shard -> shard.carriedFiles().stream())
+                        .mapToLong(SealedPeriod.CarriedFile::rows)
+                        .sum(),
+                comparedRows,
                 Objects.requireNonNullElse(seal.gaps(), List.of()));
     }
 
-    private void checkFollows(Export earlier, Export later, Scratch scratch) {
-        if (!later.seal().previousSealHash().equals(earlier.sealHash())) {
+    /** Returns how many of its carried rows the earlier exports hold. */
+    private long checkClickShard(Export export, int shard, RecountCheck recount, KnownArchive known, Scratch scratch) {
+        List<SegmentFiles> own;
+        List<SegmentFiles> all;
+        OldRows.Carried carried;
+        OldRows.Carried uncompared;
+        long comparedRows;
+        try (Database database = open(scratch)) {
+            CarriedCheck check = new CarriedCheck(export, shard, database);
+            carried = check.checkAlone();
+            own = ExportedArchive.segments(export, shard, database);
+            known.add(export, shard, own);
+            all = known.segments(shard);
+            check.checkPlaces(own, all);
+            comparedRows = check.compareWith(all);
+            uncompared = check.uncompared(scratch);
+        }
+        RecountCheck.Outcome alone = recount.recount(shard, own, carried);
+        if (files(all) > files(own)) {
+            recount.checkNoRowIsMissing(shard, alone, all, uncompared);
+        }
+        return comparedRows;
+    }
+
+    private static long files(List<SegmentFiles> segments) {
+        return segments.stream().mapToLong(segment -> segment.files().size()).sum();
+    }
+
+    private static void requireFollows(Export earlier, SealedPeriod later) {
+        if (!later.previousSealHash().equals(earlier.sealHash())) {
             throw new BrokenArchiveException(
                     Export.SEAL,
-                    "of " + later.seal().period() + " doesn't follow the seal of "
+                    "of " + later.period() + " doesn't follow the seal of "
                             + earlier.seal().period());
         }
+    }
+
+    private void checkFollows(Export earlier, Export later, Scratch scratch) {
+        requireFollows(earlier, later.seal());
         SealedPeriod.LedgerShard last = earlier.seal().ledgerShards().getLast();
         requireNumber(later.seal().ledgerShards().getFirst(), last.firstInvoiceNumber() + last.invoices());
         try (Database database = open(scratch)) {

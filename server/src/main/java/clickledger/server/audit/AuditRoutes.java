@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class AuditRoutes {
     private static final long PIECE_TIMEOUT_MS = 30_000;
     private static final String PARQUET = "application/vnd.apache.parquet";
+
+    /** The carried files are listed first, as if they were a segment. */
+    private static final long CARRIED = -1;
+
     private static final int FORMATTING_THREADS = 2;
     private static final int MAX_WAITING_PAGES = 64;
 
@@ -79,7 +83,9 @@ public final class AuditRoutes {
                 Route.get("/v1/periods/{period}/seal", "The seal, as the bytes whose SHA-256 is seal_hash")
                         .allow(Role.FINANCE)
                         .to(Json.CONTENT_TYPE, this::seal),
-                Route.get("/v1/periods/{period}/archive/{shard}", "The files of one click shard that the recount read")
+                Route.get(
+                                "/v1/periods/{period}/archive/{shard}",
+                                "The files of one click shard that the recount read, and the old rows that it carried")
                         .audited()
                         .allow(Role.FINANCE)
                         .paged()
@@ -107,24 +113,38 @@ public final class AuditRoutes {
     private CompletableFuture<ArchiveFileList> files(Call call) {
         ShardId shard = shard(call, ShardId.Kind.CLICK);
         FileCursor given = call.cursor(FileCursor.class);
-        FileCursor from = given == null ? new FileCursor(0, 0) : given;
+        FileCursor from = given == null ? new FileCursor(CARRIED, 0) : given;
         int limit = call.limit();
         return seals.of(call.period("period")).thenCompose(seal -> {
             Seal.ArchiveCut cut = seal.archives().get(shard.index());
+            List<ArchiveFileView> carried = from.segment() == CARRIED ? carried(cut, from.skip()) : List.of();
+            if (carried.size() > limit) {
+                return CompletableFuture.completedFuture(new ArchiveFileList(
+                        carried.subList(0, limit), Cursors.encode(new FileCursor(CARRIED, from.skip() + limit))));
+            }
             // What lies before and between the ranges may be years of segments.
             OptionalLong next = Stream.concat(cut.attempts().stream(), cut.verdicts().stream())
                     .filter(range -> range.last() >= from.segment())
                     .mapToLong(range -> Math.max(range.first(), from.segment()))
                     .min();
             return next.isEmpty()
-                    ? CompletableFuture.completedFuture(new ArchiveFileList(List.of(), null))
+                    ? CompletableFuture.completedFuture(new ArchiveFileList(carried, null))
                     : node.ask(shard, new ReadManifest(Long.MIN_VALUE, seal.cutMs(), next.getAsLong()))
-                            .thenApply(manifest -> page(manifest, cut, from, limit));
+                            .thenApply(manifest -> page(carried, manifest, cut, from, limit));
         });
     }
 
-    private static ArchiveFileList page(ArchiveManifest manifest, Seal.ArchiveCut cut, FileCursor from, int limit) {
-        List<ArchiveFileView> page = new ArrayList<>();
+    private static List<ArchiveFileView> carried(Seal.ArchiveCut cut, int skip) {
+        return Stream.ofNullable(cut.carried())
+                .flatMap(List::stream)
+                .skip(Math.max(0, skip))
+                .map(file -> new ArchiveFileView(file.ref().name(), file.ref().sizeBytes(), file.sha256()))
+                .toList();
+    }
+
+    private static ArchiveFileList page(
+            List<ArchiveFileView> first, ArchiveManifest manifest, Seal.ArchiveCut cut, FileCursor from, int limit) {
+        List<ArchiveFileView> page = new ArrayList<>(first);
         for (ArchivedSegment segment : manifest.segments()) {
             List<ArchiveFile> read = segment.files().stream()
                     .filter(file -> (file.equals(segment.attempts()) ? cut.attempts() : cut.verdicts())
