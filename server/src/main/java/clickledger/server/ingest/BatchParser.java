@@ -18,7 +18,7 @@ import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * Reads a body's items into a {@link ParsedBatch}. One parser reads the whole body if it can. A parser can't go on after a
+ * Reads a body's items into a {@link ParsedBatch}. What the {@link ItemScanner} declines, one parser reads whole if it can. A parser can't go on after a
  * syntax error, so then the body is read again, split into items that get a parser each.
  */
 final class BatchParser {
@@ -47,12 +47,18 @@ final class BatchParser {
         body = bytes.array();
         end = bytes.length();
         this.batch = batch;
-        int bom = UTF8_BOM.length;
-        start = end >= bom && Arrays.equals(body, 0, bom, UTF8_BOM, 0, bom) ? bom : 0;
-    }
+        start = startOf(bytes);
+}
 
     /** Throws a {@link Problem} if the body has too many items, or if they can't be told apart. */
     static void parse(Bytes body, BodyFormat format, ParsedBatch<?> batch) {
+if (!ItemScanner.scan(body.array(), startOf(body), body.length(), format, batch)) {
+batch.clear();
+parseByJackson(body, format, batch);
+}
+}
+
+static void parseByJackson(Bytes body, BodyFormat format, ParsedBatch<?> batch) {
         requireUtf8(body);
         BatchParser parser = new BatchParser(body, batch);
         switch (format) {
@@ -61,19 +67,24 @@ final class BatchParser {
         }
     }
 
-    private void parseJson() {
+    private static int startOf(Bytes body) {
+int bom = UTF8_BOM.length;
+return body.length() >= bom && Arrays.equals(body.array(), 0, bom, UTF8_BOM, 0, bom) ? bom : 0;
+}
+
+private void parseJson() {
         JsonParser json = open(start, end);
         try (json) {
             JsonToken first = json.nextToken();
             if (first == JsonToken.START_ARRAY) {
                 while (json.nextToken() != JsonToken.END_ARRAY) {
-                    batch.add(batch.read(json));
+                    batch.add(batch.reader().read(json));
                 }
             } else if (first == JsonToken.START_OBJECT) {
-                batch.add(batch.read(json));
+                batch.add(batch.reader().read(json));
             } else {
                 throw Problem.invalid("the body must be a JSON object or an array of them, but it is "
-                        + (first == null ? "empty" : FieldReader.kindOf(json)));
+                        + (first == null ? "empty" : FieldReader.kindOf(new ParsedValue(json))));
             }
             if (json.nextToken() != null) {
                 throw Problem.invalid("the body has more than one JSON value; put the items into an array, or send"
@@ -101,7 +112,7 @@ final class BatchParser {
             int lastLine = 0;
             while (json.nextToken() != null) {
                 int line = json.getTokenLineNr();
-                String fault = batch.read(json);
+                String fault = batch.reader().read(json);
                 if (line == lastLine || json.getTokenLineNr() != line) {
                     return false;
                 }
@@ -122,7 +133,7 @@ final class BatchParser {
         JsonParser json = open(from, to);
         try (json) {
             json.nextToken();
-            String fault = batch.read(json);
+            String fault = batch.reader().read(json);
             return json.nextToken() == null ? fault : "the item is followed by another value; send one item a line";
         } catch (JacksonException e) {
             return "the item is " + describe(e, json);

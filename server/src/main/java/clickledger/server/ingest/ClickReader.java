@@ -8,7 +8,7 @@ import tools.jackson.core.JsonParser;
 
 /** Reads clicks straight into packed rows, with no object for each. */
 final class ClickReader extends ItemReader<ClickPart> {
-    private static final Fields FIELDS = Fields.of(
+    private static final FieldNames FIELDS = new FieldNames(
             List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros"), List.of("source", "currency"));
     private static final int CLICK_ID = 0;
     private static final int ADVERTISER_ID = 1;
@@ -35,7 +35,7 @@ final class ClickReader extends ItemReader<ClickPart> {
     }
 
     @Override
-    void readField(int field, String name, JsonParser json, FieldReader values) {
+    void readField(int field, String name, JsonValue json, FieldReader values) {
         switch (field) {
             case CLICK_ID -> clickIdLength = values.clickId(name, json, clickId);
             case ADVERTISER_ID -> advertiserId = values.id(name, json);

@@ -10,108 +10,97 @@ import java.util.Locale;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Checks and converts the value at which a parser stands. A good value makes no object; a bad one a {@link Problem}. */
+/** Checks and converts a field's value. A good value makes no object; a bad one a {@link Problem}. */
 final class FieldReader {
     static final int MAX_UTF8_BYTES_PER_CHARACTER = 4;
 
     private static final long MAX_COST_MICROS = 1_000_000_000_000L;
-    private static final int DIGITS_THAT_ALWAYS_FIT = 18;
+    
 
     private final MutableDateTimeBuffer time = new MutableDateTimeBuffer();
 
     /** Copies a click id into {@code into}, and returns its length. */
-    int clickId(String name, JsonParser json, byte[] into) {
-        char[] text = charactersOf(name, json);
-        int offset = json.getStringOffset();
-        int length = json.getStringLength();
-        if (length == 0 || length > ClickIds.MAX_LENGTH) {
-            throw Problem.invalid(name + " has " + length + " characters; it must have 1 to " + ClickIds.MAX_LENGTH);
-        }
-        int outside = 0;
-        for (int i = 0; i < length; i++) {
-            char c = text[offset + i];
-            outside |= (c - ' ') | ('~' - c);
-            into[i] = (byte) c;
-        }
-        if (outside < 0) {
-            throw unprintable(name, json.getString());
-        }
-        return length;
-    }
+    int clickId(String name, JsonValue json, byte[] into) {
+requireString(name, json);
+int length = json.length();
+if (length == 0 || length > ClickIds.MAX_LENGTH) {
+throw Problem.invalid(name + " has " + length + " characters; it must have 1 to " + ClickIds.MAX_LENGTH);
+}
+if (!json.copyPrintable(ClickIds.MAX_LENGTH, into)) {
+throw unprintable(name, json.text());
+}
+return length;
+}
 
-    long id(String name, JsonParser json) {
-        if (json.currentToken() == JsonToken.VALUE_STRING) {
-            return Values.id(name, json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
+    long id(String name, JsonValue json) {
+        if (json.token() == JsonToken.VALUE_STRING) {
+            return Values.id(name, json.characters(), json.offset(), json.length());
         }
         requireWhole(name, json, "a positive whole number, or a string of its digits");
-        long id = fitsLong(json) ? json.getLongValue() : 0;
-        return id > 0 ? id : Values.id(name, json.getString());
+        long id = json.whole();
+        return id > 0 ? id : Values.id(name, json.text());
     }
 
-    long timeMs(String name, JsonParser json) {
-        if (json.currentToken() == JsonToken.VALUE_STRING) {
+    long timeMs(String name, JsonValue json) {
+        if (json.token() == JsonToken.VALUE_STRING) {
             return Values.timeMs(
-                    name, json.getStringCharacters(), json.getStringOffset(), json.getStringLength(), time);
+                    name, json.characters(), json.offset(), json.length(), time);
         }
         requireWhole(name, json, "RFC 3339 with an offset, or whole epoch milliseconds (not seconds)");
-        return fitsLong(json) ? Values.epochMs(name, json.getLongValue()) : Values.timeMs(name, json.getString());
+        long number = json.whole();
+return number == JsonValue.OVERFLOW ? Values.timeMs(name, json.text()) : Values.epochMs(name, number);
     }
 
-    long costMicros(String name, JsonParser json) {
+    long costMicros(String name, JsonValue json) {
         requireWhole(name, json, "a whole number of micros");
-        long cost = fitsLong(json) ? json.getLongValue() : -1;
+        long cost = json.whole();
         if (cost < 0 || cost > MAX_COST_MICROS) {
-            throw Problem.invalid(name + " " + Values.quote(json.getString())
+            throw Problem.invalid(name + " " + Values.quote(json.text())
                     + " is out of range; it must be from 0 to " + MAX_COST_MICROS);
         }
         return cost;
     }
 
     /** The code may be in either case. An empty one names no currency. */
-    void requireCurrency(String name, JsonParser json, String code) {
-        char[] text = charactersOf(name, json);
-        int offset = json.getStringOffset();
-        int length = json.getStringLength();
+    void requireCurrency(String name, JsonValue json, String code) {
+        requireString(name, json);
+char[] text = json.characters();
+        int offset = json.offset();
+        int length = json.length();
         boolean same = length == code.length();
         for (int i = 0; same && i < length; i++) {
             same = Character.toUpperCase(text[offset + i]) == code.charAt(i);
         }
         if (!same && length > 0) {
-            throw Problem.invalid(name + " is " + Values.quote(json.getString()) + ", but this cluster bills in " + code
+            throw Problem.invalid(name + " is " + Values.quote(json.text()) + ", but this cluster bills in " + code
                     + " and converts nothing");
         }
     }
 
     /** Copies text of up to {@code maxCharacters} into {@code into} as UTF-8, and returns the number of bytes. */
-    int utf8(String name, JsonParser json, int maxCharacters, byte[] into) {
-        char[] text = charactersOf(name, json);
-        int offset = json.getStringOffset();
-        int length = json.getStringLength();
-        int ascii = 0;
-        for (int end = Math.min(length, maxCharacters); ascii < end && text[offset + ascii] < 0x80; ascii++) {
-            into[ascii] = (byte) text[offset + ascii];
-        }
-        if (ascii == length) {
-            return length;
-        }
+    int utf8(String name, JsonValue json, int maxCharacters, byte[] into) {
+        requireString(name, json);
+if (json.copyPrintable(maxCharacters, into)) {
+return json.length();
+}
         byte[] encoded = text(name, json, maxCharacters).getBytes(UTF_8);
         System.arraycopy(encoded, 0, into, 0, encoded.length);
         return encoded.length;
     }
 
     /** Text of up to {@code maxCharacters} Unicode code points. */
-    String text(String name, JsonParser json, int maxCharacters) {
+    String text(String name, JsonValue json, int maxCharacters) {
         requireString(name, json);
-        return Values.text(name, json.getString(), maxCharacters);
+        return Values.text(name, json.text(), maxCharacters);
     }
 
-    static String kindOf(JsonParser json) {
-        return switch (json.currentToken()) {
+    static String kindOf(JsonValue json) {
+        return switch (json.token()) {
             case START_OBJECT -> "an object";
             case START_ARRAY -> "an array";
             case VALUE_STRING -> "a string";
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> "a number";
-            default -> json.getString();
+            default -> json.text();
         };
     }
 
@@ -125,30 +114,22 @@ final class FieldReader {
                 at));
     }
 
-    private static char[] charactersOf(String name, JsonParser json) {
-        requireString(name, json);
-        return json.getStringCharacters();
-    }
-
-    private static void requireString(String name, JsonParser json) {
-        if (json.currentToken() != JsonToken.VALUE_STRING) {
+    
+    private static void requireString(String name, JsonValue json) {
+        if (json.token() != JsonToken.VALUE_STRING) {
             throw Problem.invalid(name + " must be a string, not " + kindOf(json));
         }
     }
 
     /** Even 1.0 is refused: it has been through floating point, or is in the wrong unit. */
-    private static void requireWhole(String name, JsonParser json, String expected) {
-        if (json.currentToken() == JsonToken.VALUE_NUMBER_FLOAT) {
-            throw Problem.invalid(name + " " + Values.quote(json.getString())
+    private static void requireWhole(String name, JsonValue json, String expected) {
+        if (json.token() == JsonToken.VALUE_NUMBER_FLOAT) {
+            throw Problem.invalid(name + " " + Values.quote(json.text())
                     + " has a fraction or an exponent; it must be " + expected);
         }
-        if (json.currentToken() != JsonToken.VALUE_NUMBER_INT) {
+        if (json.token() != JsonToken.VALUE_NUMBER_INT) {
             throw Problem.invalid(name + " must be " + expected + ", not " + kindOf(json));
         }
     }
 
-    private static boolean fitsLong(JsonParser json) {
-        return json.getStringLength() <= DIGITS_THAT_ALWAYS_FIT
-                || json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
     }
-}

@@ -1,44 +1,29 @@
 package clickledger.server.ingest;
 
+import org.jspecify.annotations.Nullable;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
-import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.sym.PropertyNameMatcher;
-import tools.jackson.core.util.Named;
 
 /**
  * Reads one kind of item into fields of its own, which the next item overwrites. Reading and keeping are two steps,
  * because what follows an item on its line can still spoil it. A field that is null counts as absent.
  */
 abstract class ItemReader<P extends Part> {
-    private final int required;
-    private final String[] names;
-    private final PropertyNameMatcher matcher;
+    private final FieldNames names;
     private final FieldReader values = new FieldReader();
+    private int seen;
     private int present;
+    private @Nullable String fault;
 
-    /** The names of an item's fields. The first {@code required} of them must be present. */
-    record Fields(int required, PropertyNameMatcher matcher) {
-        static Fields of(List<String> required, List<String> optional) {
-            List<String> names =
-                    Stream.concat(required.stream(), optional.stream()).toList();
-            List<Named> named = names.stream().map(Named::fromString).toList();
-            return new Fields(required.size(), BatchParser.JSON.constructNameMatcher(named, true));
-        }
+    ItemReader(FieldNames names) {
+        this.names = names;
     }
 
-    ItemReader(Fields fields) {
-        required = fields.required();
-        matcher = fields.matcher();
-        names = matcher.nameLookup();
-    }
-
-    /** Takes the parser's present value for the field with that number, or throws a {@link Problem}. */
-    abstract void readField(int field, String name, JsonParser json, FieldReader values);
+    /** Takes the value for the field with that number, or throws a {@link Problem}. */
+    abstract void readField(int field, String name, JsonValue json, FieldReader values);
 
     /** The click partition of the item that was read last. */
     abstract int partition();
@@ -48,50 +33,69 @@ abstract class ItemReader<P extends Part> {
     /** Adds the item that was read last. */
     abstract void addTo(P part, int index);
 
+    final FieldNames names() {
+        return names;
+    }
+
     /** Reads the value that starts at the parser's present token, to its end, and tells what is wrong with it. */
     final @Nullable String read(JsonParser json) {
+        JsonValue value = new ParsedValue(json);
         if (!json.isExpectedStartObjectToken()) {
-            String kind = FieldReader.kindOf(json);
+            String kind = FieldReader.kindOf(value);
             json.skipChildren();
             return "an item must be a JSON object, not " + kind;
         }
-        present = 0;
-        int seen = 0;
-        String fault = null;
-        for (int field = json.nextNameMatchAndToken(matcher);
+        beginItem();
+        for (int field = json.nextNameMatchAndToken(names.matcher());
                 field != PropertyNameMatcher.MATCH_END_OBJECT;
-                field = json.nextNameMatchAndToken(matcher)) {
+                field = json.nextNameMatchAndToken(names.matcher())) {
             JsonToken token = json.currentToken();
-            if (field >= 0 && fault == null) {
-                String name = names[field];
-                if ((seen & 1 << field) != 0) {
-                    fault = name + " is given more than once";
-                } else if (token != JsonToken.VALUE_NULL) {
-                    fault = tryField(field, name, json);
-                }
-                seen |= 1 << field;
+            if (field >= 0 && token == JsonToken.VALUE_NULL) {
+                addNull(field);
+            } else if (field >= 0) {
+                addField(field, value);
             }
             if (token.isStructStart()) {
                 json.skipChildren();
             }
         }
+        return endItem();
+    }
+
+    final void beginItem() {
+        seen = 0;
+        present = 0;
+        fault = null;
+    }
+
+    final void addNull(int field) {
+        if ((seen & 1 << field) != 0 && fault == null) {
+            fault = names.name(field) + " is given more than once";
+        }
+        seen |= 1 << field;
+    }
+
+    final void addField(int field, JsonValue value) {
+        addNull(field);
+        if (fault == null) {
+            try {
+                readField(field, names.name(field), value, values);
+                present |= 1 << field;
+            } catch (Problem problem) {
+                fault = problem.detail();
+            }
+        }
+    }
+
+    /** Tells the first thing that is wrong with the item. */
+    final @Nullable String endItem() {
         int firstAbsent = Integer.numberOfTrailingZeros(~present);
-        return fault == null && firstAbsent < required
-                ? Values.missing(names[firstAbsent]).detail()
+        return fault == null && names.isRequired(firstAbsent)
+                ? Values.missing(names.name(firstAbsent)).detail()
                 : fault;
     }
 
     final boolean has(int field) {
         return (present & 1 << field) != 0;
-    }
-
-    private @Nullable String tryField(int field, String name, JsonParser json) {
-        try {
-            readField(field, name, json, values);
-            present |= 1 << field;
-            return null;
-        } catch (Problem problem) {
-            return problem.detail();
-        }
     }
 }

@@ -37,11 +37,9 @@ final class ParsedBatch<P extends Part> {
         openParts = new ArrayList<>(Collections.nCopies(shards, null));
     }
 
-    /** Reads the item that starts at the parser's present token, and tells what is wrong with it. */
-    @Nullable
-    String read(JsonParser json) {
-        return reader.read(json);
-    }
+    ItemReader<P> reader() {
+return reader;
+}
 
     /** Gives the next position to the item that was read last, or to its fault. */
     void add(@Nullable String fault) {

@@ -19,7 +19,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
         RETRACT_IF_FOUND
     }
 
-    private static final Fields FIELDS = Fields.of(
+    private static final FieldNames FIELDS = new FieldNames(
             List.of("verdict_id", "click_id", "action"),
             List.of("reason", "event_time", "public_reason", "advertiser_id"));
     private static final int VERDICT_ID = 0;
@@ -48,7 +48,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     }
 
     @Override
-    void readField(int field, String name, JsonParser json, FieldReader values) {
+    void readField(int field, String name, JsonValue json, FieldReader values) {
         switch (field) {
             case VERDICT_ID -> {
                 verdictId = values.text(name, json, MAX_ID_CHARACTERS);

@@ -1,0 +1,198 @@
+package clickledger.server.ingest;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.HexFormat;
+
+/**
+ * Finds where JSON's values end, eight bytes at a time. Each method takes a position and gives a later one, or {@link #DECLINED}
+ * for anything that is rare or wrong. Past the end of the array, and at {@code DECLINED}, every byte reads as zero, which no
+ * JSON holds. So a failure passes through all later steps, and is tested for once.
+ */
+final class JsonBytes {
+    static final int DECLINED = Integer.MAX_VALUE - (1 << 10);
+
+    /** Far below Jackson's limits, so that it alone enforces those. */
+    static final int MAX_TEXT_BYTES = 8 << 10;
+
+    private static final int MAX_NUMBER_BYTES = 100;
+    private static final int MAX_DEPTH = 16;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ONES = 0x0101_0101_0101_0101L;
+    private static final long TOPS = 0x80 * ONES;
+    private static final long SPACES = 1L << ' ' | 1L << '\t';
+    private static final long LINE_ENDS = 1L << '\n' | 1L << '\r';
+    private static final long[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000};
+
+    private final byte[] bytes;
+    private final long blanks;
+
+    /** @param inOneLine whether a line's end is no blank */
+    JsonBytes(byte[] bytes, boolean inOneLine) {
+        this.bytes = bytes;
+        blanks = inOneLine ? SPACES : SPACES | LINE_ENDS;
+    }
+
+    int byteAt(int at) {
+        return at < bytes.length ? bytes[at] & 0xFF : 0;
+    }
+
+    /** Eight bytes, the first of them lowest. */
+    long wordAt(int at) {
+        return at <= bytes.length - Long.BYTES ? (long) WORDS.get(bytes, at) : lastWord(at);
+    }
+
+    int skipBlanks(int from) {
+        int at = from;
+        for (int next = byteAt(at); next <= ' ' && (blanks >>> next & 1) != 0; ) {
+            next = byteAt(++at);
+        }
+        return at;
+    }
+
+    /** Passes the mark, and the blanks around it. */
+    int skip(char mark, int from) {
+        int at = skipBlanks(from);
+        return byteAt(at) == mark ? skipBlanks(at + 1) : DECLINED;
+    }
+
+    /** Stops at a quote, a backslash, or what is not printable ASCII. */
+    int skipPlainText(int from) {
+        for (int at = from; ; at += Long.BYTES) {
+            long word = wordAt(at);
+            // A carry or borrow only ever starts at a byte that stops, so the lowest mark is true.
+            long stops = ((word - ' ' * ONES) | (word + ONES) | word | ((word ^ '"' * ONES) - ONES) | ((word ^ '\\' * ONES) - ONES)) & TOPS;
+            if (stops != 0) {
+                return at + (Long.numberOfTrailingZeros(stops) >>> 3);
+            }
+        }
+    }
+
+    int skipDigits(int from) {
+        for (int at = from; ; at += Long.BYTES) {
+            long digits = wordAt(at) ^ '0' * ONES;
+            long stops = ((digits + (0x80 - 10) * ONES) | digits) & TOPS;
+            if (stops != 0) {
+                return at + (Long.numberOfTrailingZeros(stops) >>> 3);
+            }
+        }
+    }
+
+    /** The value of one to eighteen digits. */
+    long digits(int from, int to) {
+        long value = 0;
+        for (int at = from; at < to; at += Long.BYTES) {
+            int count = Math.min(Long.BYTES, to - at);
+            long digits = (wordAt(at) & 0x0F * ONES) << (Long.SIZE - Byte.SIZE * count);
+            long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF_00FF_00FF_00FFL;
+            long fours = (pairs * 100 + (pairs >>> 16)) & 0x0000_FFFF_0000_FFFFL;
+            value = value * POWERS_OF_TEN[count] + ((fours * 10_000 + (fours >>> 32)) & 0xFFFF_FFFFL);
+        }
+        return value;
+    }
+
+    /** Passes a field's name, if it is plain, and its colon. */
+    int skipName(int from) {
+        int quote = byteAt(from) == '"' ? skipPlainText(from + 1) : DECLINED;
+        return byteAt(quote) == '"' && quote - from < MAX_TEXT_BYTES ? skip(':', quote + 1) : DECLINED;
+    }
+
+    int skipValue(int from) {
+        return skipValue(from, 0);
+    }
+
+    private int skipValue(int from, int depth) {
+        return switch (byteAt(from)) {
+            case '"' -> skipString(from);
+            case '{' -> skipMembers(from, '}', depth + 1);
+            case '[' -> skipMembers(from, ']', depth + 1);
+            case 't' -> skipWord("true", from);
+            case 'f' -> skipWord("false", from);
+            case 'n' -> skipWord("null", from);
+            default -> skipNumber(from);
+        };
+    }
+
+    private int skipMembers(int from, char closing, int depth) {
+        int at = depth > MAX_DEPTH ? DECLINED : skipBlanks(from + 1);
+        for (boolean first = true; at != DECLINED && byteAt(at) != closing; first = false) {
+            int member = first ? at : skip(',', at);
+            at = skipBlanks(skipValue(closing == '}' ? skipName(member) : member, depth));
+        }
+        return at == DECLINED ? DECLINED : at + 1;
+    }
+
+    private int skipString(int from) {
+        int at = skipPlainText(from + 1);
+        while (at != DECLINED && byteAt(at) != '"') {
+            at = skipPlainText(byteAt(at) == '\\' ? skipEscape(at) : skipWideCharacter(at));
+        }
+        return at - from < MAX_TEXT_BYTES ? at + 1 : DECLINED;
+    }
+
+    private int skipEscape(int from) {
+        if (byteAt(from + 1) != 'u') {
+            return "\"\\/bfnrt".indexOf(byteAt(from + 1)) < 0 ? DECLINED : from + 2;
+        }
+        for (int at = from + 2; at < from + 6; at++) {
+            if (!HexFormat.isHexDigit(byteAt(at))) {
+                return DECLINED;
+            }
+        }
+        return from + 6;
+    }
+
+    /** Well-formed UTF-8 of two to four bytes. */
+    private int skipWideCharacter(int from) {
+        int lead = byteAt(from);
+        int second = byteAt(from + 1);
+        boolean sound = switch (lead) {
+            case 0xE0 -> second >= 0xA0;
+            case 0xED -> second < 0xA0;
+            case 0xF0 -> second >= 0x90;
+            case 0xF4 -> second < 0x90;
+            default -> lead >= 0xC2 && lead < 0xF4;
+        };
+        int end = from + (lead < 0xE0 ? 2 : lead < 0xF0 ? 3 : 4);
+        for (int at = from + 1; sound && at < end; at++) {
+            sound = (byteAt(at) & 0xC0) == 0x80;
+        }
+        return sound ? end : DECLINED;
+    }
+
+    private int skipNumber(int from) {
+        int start = byteAt(from) == '-' ? from + 1 : from;
+        int at = byteAt(start) == '0' ? start + 1 : skipSomeDigits(start);
+        if (byteAt(at) == '.') {
+            at = skipSomeDigits(at + 1);
+        }
+        if (byteAt(at) == 'e' || byteAt(at) == 'E') {
+            at = skipSomeDigits(byteAt(at + 1) == '+' || byteAt(at + 1) == '-' ? at + 2 : at + 1);
+        }
+        return at != DECLINED && at - from < MAX_NUMBER_BYTES ? at : DECLINED;
+    }
+
+    private int skipSomeDigits(int from) {
+        int end = skipDigits(from);
+        return end > from ? end : DECLINED;
+    }
+
+    private int skipWord(String word, int from) {
+        for (int i = 0; i < word.length(); i++) {
+            if (byteAt(from + i) != word.charAt(i)) {
+                return DECLINED;
+            }
+        }
+        return from + word.length();
+    }
+
+    private long lastWord(int from) {
+        long word = 0;
+        for (int at = bytes.length - 1; at >= from; at--) {
+            word = word << Byte.SIZE | (bytes[at] & 0xFF);
+        }
+        return word;
+    }
+}
