@@ -15,8 +15,9 @@ Nodes of 0.1.0 and 0.2.0 refused each other, so each upgrade stopped the cluster
 Replicas hear of the new version at different moments. That is safe because the version steers only what a leader proposes, and every node can read the
 new formats by then. A node that is put back in the instant between the check and the finish shuts itself out when it hears the roster.
 
-What nothing enforces: that a later release adds to a checkpoint, or writes a new kind of file, only because of a new entry. `context.log` checks entries,
-but a replica whose copy of the roster is late may rightly save a newer checkpoint, so the same check there would stop sound replicas.
+`context.log` refuses an entry that is too new. The same refusal for checkpoints would stop sound replicas: one whose copy of the roster is late may rightly
+save a newer one. So such a save waits until the roster allows it. A late replica loses seconds, and a release that writes new state too early keeps its log
+in place of a checkpoint that the release before could not read. The test's second build makes that mistake. New kinds of files are still unguarded.
 
 ## Measured
 

@@ -1,5 +1,6 @@
 package clickledger.core.replica;
 
+import clickledger.core.io.Header;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
 import java.util.List;
@@ -9,4 +10,9 @@ import java.util.List;
  * Any replica of the shard can start from it once it has copied those files.
  */
 @Format("checkpoint")
-public record Checkpoint(long index, byte[] state, List<FileRef> files) {}
+public record Checkpoint(long index, byte[] state, List<FileRef> files) {
+/** The oldest format version that can read its state. */
+public int formatVersion() {
+return state.length == 0 ? 0 : Header.read(state, 0).version();
+}
+}

@@ -12,7 +12,8 @@ import javax.tools.ToolProvider;
 
 /**
  * A second build, whose formats are one version on. It is this one with a few sources edited as a later release would edit
- * them: a message and a log entry each gain a field, which is filled once the cluster writes that version.
+ * them: a message and a log entry each gain a field, which is filled once the cluster writes that version. By mistake,
+ * the control shard's checkpoint fills its new field at once.
  */
 public record NextRelease(Path classes) {
     private static final Path SOURCES = Path.of("../core/src/main/java/clickledger/core");
@@ -27,7 +28,8 @@ public record NextRelease(Path classes) {
         javac.add(edit(folder, "clicks/outbox/BatchSender", "new DeliverBatches\\(", "$0" + gate + ", "));
         javac.add(edit(folder, "ledger/shard/LedgerCommand", "record Gather\\(", "$0" + added + ", "));
         javac.add(edit(folder, "ledger/shard/BatchIntake", "new Gather\\(", "$0" + gate + ", "));
-        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)))
+        javac.add(edit(folder, "control/ControlReplica", "(record Saved\\()(.* concerns\\)) \\{\\}", "$1" + added + ", $2 { Saved($2 { this(true, concerns); } }"));
+assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)))
                 .as("javac's exit code")
                 .isZero();
         return new NextRelease(folder);
