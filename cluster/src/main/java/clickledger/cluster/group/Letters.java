@@ -1,5 +1,6 @@
 package clickledger.cluster.group;
 
+import clickledger.core.io.Packed;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.Mark;
 import clickledger.core.io.ByteReader;
@@ -26,7 +27,7 @@ import java.util.function.Supplier;
  * @param payloads the commands' bytes, in the order in which {@code packed} refers to them
  */
 @Format("raft.letters")
-record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements Request<Done> {
+record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements Request<Done>, Packed {
     private static final int PRE_VOTE = 1;
     private static final int PRE_VOTED = 2;
     private static final int VOTE = 3;
@@ -42,17 +43,28 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
     private static final int COMMAND = 1;
     private static final int CHANGE = 2;
 
-    private static final List<ShardId.Kind> KINDS =
-            List.of(ShardId.Kind.CLICK, ShardId.Kind.LEDGER, ShardId.Kind.CONTROL);
+    
 
-    /** The letters' payloads must be in memory, and stay there. */
-    static Letters pack(boolean urgent, List<Letter> letters) {
+    Letters(Packed.In in) {
+this(in.readInt() == 1, in.readBytes(), in.readList(in::readBytes));
+}
+
+@Override
+public void pack(Packed.Out out) {
+out.fields().writeUnsigned(urgent ? 1 : 0);
+out.writeBytes(packed);
+out.writeList(payloads, out::writeBytes);
+}
+
+/** The letters' payloads must be in memory, and stay there. */
+    static Letters of(boolean urgent, List<Letter> letters) {
         ByteWriter out = new ByteWriter(64 * letters.size());
         List<byte[]> payloads = new ArrayList<>();
         for (Letter letter : letters) {
             int flags =
                     (letter.fitness().fitToLead() ? 1 : 0) | (letter.fitness().diskLow() ? 2 : 0);
-            write(out, KINDS.indexOf(letter.shard().kind()), letter.shard().index(), letter.from(), letter.to());
+            letter.shard().writeTo(out);
+write(out, letter.from(), letter.to());
             write(out, letter.mark().run(), letter.mark().count(), flags);
             writeMessage(out, letter.message(), payloads);
         }
@@ -64,7 +76,7 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
         Iterator<byte[]> commands = payloads.iterator();
         List<Letter> letters = new ArrayList<>();
         while (in.hasMore()) {
-            ShardId shard = new ShardId(KINDS.get(readInt(in)), readInt(in));
+            ShardId shard = ShardId.read(in);
             long from = in.readSigned();
             long to = in.readSigned();
             Mark mark = new Mark(in.readSigned(), in.readSigned());

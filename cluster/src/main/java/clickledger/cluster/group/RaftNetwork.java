@@ -80,7 +80,7 @@ public final class RaftNetwork {
     }
 
     private void post(Route route, Pending waiting) {
-        transport.send(route.node(), Letters.pack(route.urgent(), waiting.letters));
+        transport.send(route.node(), Letters.of(route.urgent(), waiting.letters));
     }
 
     private void deliver(int fromNode, List<Letter> letters) {

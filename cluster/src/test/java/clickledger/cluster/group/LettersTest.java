@@ -68,7 +68,7 @@ class LettersTest {
                         new Letter(ShardId.ledger(2), -7, 300, new Mark(3, 4), new Fitness(true, false), message))
                 .toList();
 
-        Letters packed = Letters.pack(false, letters);
+        Letters packed = Letters.of(false, letters);
 
         assertThat(HexFormat.of().formatHex(packed.packed())).isEqualTo(VERSION_1.replace("\n", ""));
         assertThat(packed.payloads()).containsExactly(new byte[] {42});

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.io.Packed;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Request;
 
@@ -10,6 +11,16 @@ import clickledger.core.replica.Request;
  * @param count how many rows there are
  */
 @Format("click.store-attempts")
-public record StoreAttempts(byte[] rows, int count) implements Request<Stored> {
+public record StoreAttempts(byte[] rows, int count) implements Request<Stored>, Packed {
     public static final int MAX_BYTES = 8 << 20;
+
+StoreAttempts(Packed.In in) {
+this(in.readBytes(), in.readInt());
+}
+
+@Override
+public void pack(Packed.Out out) {
+out.writeBytes(rows);
+out.fields().writeUnsigned(count);
+}
 }

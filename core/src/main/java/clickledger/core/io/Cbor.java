@@ -26,7 +26,7 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** Teaches Jackson the rules of {@link Wire}. */
 final class Cbor {
-    private static final int SHORTEST_PAYLOAD_BYTES = 1 << 10;
+    
 
     private static final ObjectMapper MAPPER = CBORMapper.builder()
             .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
@@ -164,7 +164,7 @@ final class Cbor {
         @Override
         public void serialize(byte[] bytes, JsonGenerator cbor, SerializationContext context) {
             List<byte[]> payloads = Output.of(context).payloads;
-            if (payloads == null || bytes.length < SHORTEST_PAYLOAD_BYTES) {
+            if (payloads == null || bytes.length < Wire.SHORTEST_PAYLOAD_BYTES) {
                 cbor.writeBinary(bytes);
             } else {
                 cbor.writeNumber(payloads.size());
