@@ -35,10 +35,10 @@ class RollingUpgradeTest {
             assertThat(cli(trial, "status").out()).contains("can go back until: clickledger upgrade finish");
 
             Patience.until(
-"the checkpoint that only the new build could read is held back",
-() -> Files.readString(trial.machines.node(1).logFile()).contains("control-0 saves no checkpoint"));
+                    "the checkpoint that only the new build could read is held back",
+                    () -> Files.readString(trial.machines.node(1).logFile()).contains("control-0 saves no checkpoint"));
 
-// Every shard has now been led by the new build, and the old one reads all that it wrote.
+            // Every shard has now been led by the new build, and the old one reads all that it wrote.
             restartOn(trial, 1, null);
             assertThat(upgrade(trial, "status").out()).contains("format version " + OLD, "some nodes");
             trial.machines.kill(2);

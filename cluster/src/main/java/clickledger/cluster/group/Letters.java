@@ -1,11 +1,11 @@
 package clickledger.cluster.group;
 
-import clickledger.core.io.Packed;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.Mark;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Format;
+import clickledger.core.io.Packed;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -43,20 +43,18 @@ record Letters(boolean urgent, byte[] packed, List<byte[]> payloads) implements 
     private static final int COMMAND = 1;
     private static final int CHANGE = 2;
 
-    
-
     Letters(Packed.In in) {
-this(in.readInt() == 1, in.readBytes(), in.readList(in::readBytes));
-}
+        this(in.readInt() == 1, in.readBytes(), in.readList(in::readBytes));
+    }
 
-@Override
-public void pack(Packed.Out out) {
-out.fields().writeUnsigned(urgent ? 1 : 0);
-out.writeBytes(packed);
-out.writeList(payloads, out::writeBytes);
-}
+    @Override
+    public void pack(Packed.Out out) {
+        out.fields().writeUnsigned(urgent ? 1 : 0);
+        out.writeBytes(packed);
+        out.writeList(payloads, out::writeBytes);
+    }
 
-/** The letters' payloads must be in memory, and stay there. */
+    /** The letters' payloads must be in memory, and stay there. */
     static Letters of(boolean urgent, List<Letter> letters) {
         ByteWriter out = new ByteWriter(64 * letters.size());
         List<byte[]> payloads = new ArrayList<>();
@@ -64,7 +62,7 @@ out.writeList(payloads, out::writeBytes);
             int flags =
                     (letter.fitness().fitToLead() ? 1 : 0) | (letter.fitness().diskLow() ? 2 : 0);
             letter.shard().writeTo(out);
-write(out, letter.from(), letter.to());
+            write(out, letter.from(), letter.to());
             write(out, letter.mark().run(), letter.mark().count(), flags);
             writeMessage(out, letter.message(), payloads);
         }

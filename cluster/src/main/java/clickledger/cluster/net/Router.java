@@ -1,8 +1,8 @@
 package clickledger.cluster.net;
 
-import clickledger.core.io.Packed;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.Format;
+import clickledger.core.io.Packed;
 import clickledger.core.io.Tagged;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -33,16 +33,15 @@ public final class Router implements Shards {
     /** A request for another node's replica. */
     @Format("net.to-replica")
     record ToReplica(ShardId shard, @Tagged Request<?> request) implements Request<Object>, Packed {
-ToReplica(Packed.In in) {
-this(ShardId.read(in.fields()), (Request<?>) in.readRecord(Request.class));
-}
+        ToReplica(Packed.In in) {
+            this(ShardId.read(in.fields()), (Request<?>) in.readRecord(Request.class));
+        }
 
-@Override
-public void pack(Packed.Out out) {
-shard.writeTo(out.fields());
-out.writeRecord(request);
-}
-
+        @Override
+        public void pack(Packed.Out out) {
+            shard.writeTo(out.fields());
+            out.writeRecord(request);
+        }
 
         @Override
         public Lane lane() {

@@ -56,7 +56,7 @@ class LettersTest {
                         new Letter(ShardId.ledger(2), far, far, new Mark(far, far), new Fitness(true, false), message))
                 .toList();
 
-        assertThat(Letters.pack(false, letters).unpack()).isEqualTo(letters);
+        assertThat(Letters.of(false, letters).unpack()).isEqualTo(letters);
     }
 
     @Test

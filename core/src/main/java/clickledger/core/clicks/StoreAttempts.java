@@ -1,7 +1,7 @@
 package clickledger.core.clicks;
 
-import clickledger.core.io.Packed;
 import clickledger.core.io.Format;
+import clickledger.core.io.Packed;
 import clickledger.core.replica.Request;
 
 /**
@@ -14,13 +14,13 @@ import clickledger.core.replica.Request;
 public record StoreAttempts(byte[] rows, int count) implements Request<Stored>, Packed {
     public static final int MAX_BYTES = 8 << 20;
 
-StoreAttempts(Packed.In in) {
-this(in.readBytes(), in.readInt());
-}
+    StoreAttempts(Packed.In in) {
+        this(in.readBytes(), in.readInt());
+    }
 
-@Override
-public void pack(Packed.Out out) {
-out.writeBytes(rows);
-out.fields().writeUnsigned(count);
-}
+    @Override
+    public void pack(Packed.Out out) {
+        out.writeBytes(rows);
+        out.fields().writeUnsigned(count);
+    }
 }

@@ -1,9 +1,9 @@
 package clickledger.core.clicks;
 
-import clickledger.core.io.Packed;
-import clickledger.core.model.VerdictRows;
 import clickledger.core.io.Format;
+import clickledger.core.io.Packed;
 import clickledger.core.model.Verdict;
+import clickledger.core.model.VerdictRows;
 import clickledger.core.replica.Request;
 import java.util.List;
 
@@ -19,13 +19,13 @@ public record StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound) i
         this(verdicts, List.of());
     }
 
-StoreVerdicts(Packed.In in) {
-this(in.readList(() -> VerdictRows.read(in.fields())), in.readList(in::readInt));
-}
+    StoreVerdicts(Packed.In in) {
+        this(in.readList(() -> VerdictRows.read(in.fields())), in.readList(in::readInt));
+    }
 
-@Override
-public void pack(Packed.Out out) {
-out.writeList(verdicts, verdict -> VerdictRows.append(out.fields(), verdict));
-out.writeList(onlyIfFound, place -> out.fields().writeUnsigned(place));
-}
+    @Override
+    public void pack(Packed.Out out) {
+        out.writeList(verdicts, verdict -> VerdictRows.append(out.fields(), verdict));
+        out.writeList(onlyIfFound, place -> out.fields().writeUnsigned(place));
+    }
 }

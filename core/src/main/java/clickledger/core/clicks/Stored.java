@@ -1,7 +1,7 @@
 package clickledger.core.clicks;
 
-import clickledger.core.io.Packed;
 import clickledger.core.io.Format;
+import clickledger.core.io.Packed;
 import clickledger.core.model.ItemStatus;
 
 /**
@@ -17,16 +17,16 @@ public record Stored(long stampMs, byte[] statuses) implements Packed {
                     + " send it again, and have an operator run: clickledger clock";
 
     Stored(Packed.In in) {
-this(in.fields().readSigned(), in.readBytes());
-}
+        this(in.fields().readSigned(), in.readBytes());
+    }
 
-@Override
-public void pack(Packed.Out out) {
-out.fields().writeSigned(stampMs);
-out.writeBytes(statuses);
-}
+    @Override
+    public void pack(Packed.Out out) {
+        out.fields().writeSigned(stampMs);
+        out.writeBytes(statuses);
+    }
 
-public ItemStatus status(int index) {
+    public ItemStatus status(int index) {
         return ItemStatus.of(statuses[index]);
     }
 }

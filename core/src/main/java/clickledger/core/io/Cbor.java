@@ -26,7 +26,6 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** Teaches Jackson the rules of {@link Wire}. */
 final class Cbor {
-    
 
     private static final ObjectMapper MAPPER = CBORMapper.builder()
             .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)

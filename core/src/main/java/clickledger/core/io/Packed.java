@@ -2,11 +2,11 @@ package clickledger.core.io;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message on the click's path, which packs its own fields: as CBOR it would cost as much as a hundred clicks. Its record has a

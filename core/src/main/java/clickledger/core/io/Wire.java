@@ -12,22 +12,22 @@ import tools.jackson.databind.ObjectReader;
  */
 public final class Wire {
     /** A shorter array is not worth a block of its own in a frame. */
-static final int SHORTEST_PAYLOAD_BYTES = 1 << 10;
+    static final int SHORTEST_PAYLOAD_BYTES = 1 << 10;
 
-private static final ClassValue<Constructor<?>> UNPACKERS = new ClassValue<>() {
-@Override
-protected Constructor<?> computeValue(Class<?> type) {
-try {
-Constructor<?> unpacker = type.getDeclaredConstructor(Packed.In.class);
-unpacker.setAccessible(true);
-return unpacker;
-} catch (NoSuchMethodException e) {
-throw new IllegalArgumentException(type.getName() + " can't be unpacked", e);
-}
-}
-};
+    private static final ClassValue<Constructor<?>> UNPACKERS = new ClassValue<>() {
+        @Override
+        protected Constructor<?> computeValue(Class<?> type) {
+            try {
+                Constructor<?> unpacker = type.getDeclaredConstructor(Packed.In.class);
+                unpacker.setAccessible(true);
+                return unpacker;
+            } catch (NoSuchMethodException e) {
+                throw new IllegalArgumentException(type.getName() + " can't be unpacked", e);
+            }
+        }
+    };
 
-private Wire() {}
+    private Wire() {}
 
     /** A message, a log entry or a checkpoint's state: a {@link Header}, and then the record. It needs a {@link Format}. */
     public static byte[] encode(Object value) {
@@ -50,10 +50,12 @@ private Wire() {}
     public static <T> T decode(byte[] bytes, int offset, Class<T> type, List<byte[]> payloads) {
         Header header = Header.read(bytes, offset);
         Class<?> found = FormatCatalog.typeOf(header.id(), type);
-int start = offset + header.sizeBytes();
-return type.cast(Packed.class.isAssignableFrom(found)
-? unpack(found, header.id(), new Packed.In(new ByteReader(bytes, start, bytes.length), payloads))
-: read(Cbor.reader(found, payloads), header.id(), bytes, start));
+        int start = offset + header.sizeBytes();
+        return type.cast(
+                Packed.class.isAssignableFrom(found)
+                        ? unpack(
+                                found, header.id(), new Packed.In(new ByteReader(bytes, start, bytes.length), payloads))
+                        : read(Cbor.reader(found, payloads), header.id(), bytes, start));
     }
 
     /** A record with no header, as a part of a file that has a version of its own. */
@@ -66,25 +68,25 @@ return type.cast(Packed.class.isAssignableFrom(found)
     }
 
     private static byte[] pack(Packed value, @Nullable List<byte[]> payloads) {
-ByteWriter fields = new ByteWriter(256);
-value.pack(new Packed.Out(fields, payloads));
-return fields.toArray();
-}
+        ByteWriter fields = new ByteWriter(256);
+        value.pack(new Packed.Out(fields, payloads));
+        return fields.toArray();
+    }
 
-private static Object unpack(Class<?> type, String what, Packed.In in) {
-Object value;
-try {
-value = UNPACKERS.get(type).newInstance(in);
-} catch (ReflectiveOperationException e) {
-throw new FormatException("cannot read " + what + ": " + e.getCause(), e);
-}
-if (in.fields().remaining() != 0) {
-throw new FormatException("cannot read " + what + ": it has more bytes than its fields take");
-}
-return value;
-}
+    private static Object unpack(Class<?> type, String what, Packed.In in) {
+        Object value;
+        try {
+            value = UNPACKERS.get(type).newInstance(in);
+        } catch (ReflectiveOperationException e) {
+            throw new FormatException("cannot read " + what + ": " + e.getCause(), e);
+        }
+        if (in.fields().remaining() != 0) {
+            throw new FormatException("cannot read " + what + ": it has more bytes than its fields take");
+        }
+        return value;
+    }
 
-private static Object read(ObjectReader reader, String what, byte[] bytes, int offset) {
+    private static Object read(ObjectReader reader, String what, byte[] bytes, int offset) {
         try {
             return reader.readValue(bytes, offset, bytes.length - offset);
         } catch (JacksonException e) {

@@ -1,8 +1,8 @@
 package clickledger.core.replica;
 
-import clickledger.core.io.Header;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
+import clickledger.core.io.Header;
 import java.util.List;
 
 /**
@@ -11,8 +11,8 @@ import java.util.List;
  */
 @Format("checkpoint")
 public record Checkpoint(long index, byte[] state, List<FileRef> files) {
-/** The oldest format version that can read its state. */
-public int formatVersion() {
-return state.length == 0 ? 0 : Header.read(state, 0).version();
-}
+    /** The oldest format version that can read its state. */
+    public int formatVersion() {
+        return state.length == 0 ? 0 : Header.read(state, 0).version();
+    }
 }

@@ -10,9 +10,9 @@ public record ShardId(Kind kind, int index) {
     public static final ShardId CONTROL = new ShardId(Kind.CONTROL, 0);
 
     /** By their numbers in messages. */
-private static final List<Kind> KINDS = List.of(Kind.CLICK, Kind.LEDGER, Kind.CONTROL);
+    private static final List<Kind> KINDS = List.of(Kind.CLICK, Kind.LEDGER, Kind.CONTROL);
 
-/** What a shard holds. */
+    /** What a shard holds. */
     public enum Kind {
         CLICK,
         LEDGER,
@@ -20,15 +20,15 @@ private static final List<Kind> KINDS = List.of(Kind.CLICK, Kind.LEDGER, Kind.CO
     }
 
     public static ShardId read(ByteReader in) {
-return new ShardId(KINDS.get(Math.toIntExact(in.readSigned())), Math.toIntExact(in.readSigned()));
-}
+        return new ShardId(KINDS.get(Math.toIntExact(in.readSigned())), Math.toIntExact(in.readSigned()));
+    }
 
-public void writeTo(ByteWriter out) {
-out.writeSigned(KINDS.indexOf(kind));
-out.writeSigned(index);
-}
+    public void writeTo(ByteWriter out) {
+        out.writeSigned(KINDS.indexOf(kind));
+        out.writeSigned(index);
+    }
 
-public static ShardId click(int index) {
+    public static ShardId click(int index) {
         return new ShardId(Kind.CLICK, index);
     }
 

@@ -1,19 +1,16 @@
 package clickledger.core.io;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.Stored;
+import java.util.ArrayList;
 import java.util.Arrays;
-import clickledger.core.clicks.Stored;
 import java.util.HashMap;
-import clickledger.core.clicks.Stored;
 import java.util.List;
-import clickledger.core.clicks.Stored;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -39,33 +36,36 @@ class WireTest {
 
     record Unnamed() {}
 
-@Format("test.parcel")
-record Parcel(List<byte[]> pieces, Object inner) implements Packed {
-Parcel(Packed.In in) {
-this(in.readList(in::readBytes), in.readRecord(Object.class));
-}
+    @Format("test.parcel")
+    record Parcel(List<byte[]> pieces, Object inner) implements Packed {
+        Parcel(Packed.In in) {
+            this(in.readList(in::readBytes), in.readRecord(Object.class));
+        }
 
-@Override
-public void pack(Packed.Out out) {
-out.writeList(pieces, out::writeBytes);
-out.writeRecord(inner);
-}
-}
+        @Override
+        public void pack(Packed.Out out) {
+            out.writeList(pieces, out::writeBytes);
+            out.writeRecord(inner);
+        }
+    }
 
-@Test
-void aPackedRecordIsReadWholeOrNotAtAll() {
-byte[] longPiece = new byte[5_000];
-List<byte[]> payloads = new ArrayList<>();
-Stored inner = new Stored(-5, new byte[] {7, 8});
-byte[] bytes = Wire.encode(new Parcel(List.of(new byte[0], longPiece, new byte[] {1}), inner), payloads);
+    @Test
+    void aPackedRecordIsReadWholeOrNotAtAll() {
+        byte[] longPiece = new byte[5_000];
+        List<byte[]> payloads = new ArrayList<>();
+        Stored inner = new Stored(-5, new byte[] {7, 8});
+        byte[] bytes = Wire.encode(new Parcel(List.of(new byte[0], longPiece, new byte[] {1}), inner), payloads);
 
-Parcel parcel = Wire.decode(bytes, 0, Parcel.class, payloads);
-assertThat(parcel.pieces()).containsExactly(new byte[0], longPiece, new byte[] {1});
-assertThat(parcel.pieces().get(1)).isSameAs(longPiece);
-assertThat(parcel.inner()).usingRecursiveComparison().isEqualTo(inner);
-IntStream.rangeClosed(0, bytes.length + 1).filter(length -> length != bytes.length).forEach(length ->
-assertThatThrownBy(() -> Wire.decode(Arrays.copyOf(bytes, length), 0, Parcel.class, payloads)).isInstanceOf(FormatException.class));
-}
+        Parcel parcel = Wire.decode(bytes, 0, Parcel.class, payloads);
+        assertThat(parcel.pieces()).containsExactly(new byte[0], longPiece, new byte[] {1});
+        assertThat(parcel.pieces().get(1)).isSameAs(longPiece);
+        assertThat(parcel.inner()).usingRecursiveComparison().isEqualTo(inner);
+        IntStream.rangeClosed(0, bytes.length + 1)
+                .filter(length -> length != bytes.length)
+                .forEach(length -> assertThatThrownBy(
+                                () -> Wire.decode(Arrays.copyOf(bytes, length), 0, Parcel.class, payloads))
+                        .isInstanceOf(FormatException.class));
+    }
 
     private final Point point = new Point(1, null, null);
 

@@ -48,17 +48,17 @@ final class BatchParser {
         end = bytes.length();
         this.batch = batch;
         start = startOf(bytes);
-}
+    }
 
     /** Throws a {@link Problem} if the body has too many items, or if they can't be told apart. */
     static void parse(Bytes body, BodyFormat format, ParsedBatch<?> batch) {
-if (!ItemScanner.scan(body.array(), startOf(body), body.length(), format, batch)) {
-batch.clear();
-parseByJackson(body, format, batch);
-}
-}
+        if (!ItemScanner.scan(body.array(), startOf(body), body.length(), format, batch)) {
+            batch.clear();
+            parseByJackson(body, format, batch);
+        }
+    }
 
-static void parseByJackson(Bytes body, BodyFormat format, ParsedBatch<?> batch) {
+    static void parseByJackson(Bytes body, BodyFormat format, ParsedBatch<?> batch) {
         requireUtf8(body);
         BatchParser parser = new BatchParser(body, batch);
         switch (format) {
@@ -68,11 +68,11 @@ static void parseByJackson(Bytes body, BodyFormat format, ParsedBatch<?> batch) 
     }
 
     private static int startOf(Bytes body) {
-int bom = UTF8_BOM.length;
-return body.length() >= bom && Arrays.equals(body.array(), 0, bom, UTF8_BOM, 0, bom) ? bom : 0;
-}
+        int bom = UTF8_BOM.length;
+        return body.length() >= bom && Arrays.equals(body.array(), 0, bom, UTF8_BOM, 0, bom) ? bom : 0;
+    }
 
-private void parseJson() {
+    private void parseJson() {
         JsonParser json = open(start, end);
         try (json) {
             JsonToken first = json.nextToken();

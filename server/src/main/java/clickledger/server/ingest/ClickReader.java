@@ -4,7 +4,6 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.Partitions;
 import java.util.List;
-import tools.jackson.core.JsonParser;
 
 /** Reads clicks straight into packed rows, with no object for each. */
 final class ClickReader extends ItemReader<ClickPart> {

@@ -1,12 +1,12 @@
 package clickledger.server.ingest;
 
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.nio.ByteOrder;
-
 import tools.jackson.core.sym.PropertyNameMatcher;
 import tools.jackson.core.util.Named;
 
@@ -24,7 +24,8 @@ final class FieldNames {
     FieldNames(List<String> required, List<String> optional) {
         this.required = required.size();
         names = Stream.concat(required.stream(), optional.stream()).toArray(String[]::new);
-        matcher = BatchParser.JSON.constructNameMatcher(Arrays.stream(names).map(Named::fromString).toList(), true);
+        matcher = BatchParser.JSON.constructNameMatcher(
+                Arrays.stream(names).map(Named::fromString).toList(), true);
         ByteBuffer words = ByteBuffer.allocate(4 * Long.BYTES * names.length).order(ByteOrder.LITTLE_ENDIAN);
         for (String name : names) {
             byte[] quoted = ('"' + name + '"').getBytes(US_ASCII);

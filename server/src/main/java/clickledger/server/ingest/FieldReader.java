@@ -7,7 +7,6 @@ import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import com.ethlo.time.MutableDateTimeBuffer;
 import java.util.Locale;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /** Checks and converts a field's value. A good value makes no object; a bad one a {@link Problem}. */
@@ -15,22 +14,21 @@ final class FieldReader {
     static final int MAX_UTF8_BYTES_PER_CHARACTER = 4;
 
     private static final long MAX_COST_MICROS = 1_000_000_000_000L;
-    
 
     private final MutableDateTimeBuffer time = new MutableDateTimeBuffer();
 
     /** Copies a click id into {@code into}, and returns its length. */
     int clickId(String name, JsonValue json, byte[] into) {
-requireString(name, json);
-int length = json.length();
-if (length == 0 || length > ClickIds.MAX_LENGTH) {
-throw Problem.invalid(name + " has " + length + " characters; it must have 1 to " + ClickIds.MAX_LENGTH);
-}
-if (!json.copyPrintable(ClickIds.MAX_LENGTH, into)) {
-throw unprintable(name, json.text());
-}
-return length;
-}
+        requireString(name, json);
+        int length = json.length();
+        if (length == 0 || length > ClickIds.MAX_LENGTH) {
+            throw Problem.invalid(name + " has " + length + " characters; it must have 1 to " + ClickIds.MAX_LENGTH);
+        }
+        if (!json.copyPrintable(ClickIds.MAX_LENGTH, into)) {
+            throw unprintable(name, json.text());
+        }
+        return length;
+    }
 
     long id(String name, JsonValue json) {
         if (json.token() == JsonToken.VALUE_STRING) {
@@ -43,20 +41,19 @@ return length;
 
     long timeMs(String name, JsonValue json) {
         if (json.token() == JsonToken.VALUE_STRING) {
-            return Values.timeMs(
-                    name, json.characters(), json.offset(), json.length(), time);
+            return Values.timeMs(name, json.characters(), json.offset(), json.length(), time);
         }
         requireWhole(name, json, "RFC 3339 with an offset, or whole epoch milliseconds (not seconds)");
         long number = json.whole();
-return number == JsonValue.OVERFLOW ? Values.timeMs(name, json.text()) : Values.epochMs(name, number);
+        return number == JsonValue.OVERFLOW ? Values.timeMs(name, json.text()) : Values.epochMs(name, number);
     }
 
     long costMicros(String name, JsonValue json) {
         requireWhole(name, json, "a whole number of micros");
         long cost = json.whole();
         if (cost < 0 || cost > MAX_COST_MICROS) {
-            throw Problem.invalid(name + " " + Values.quote(json.text())
-                    + " is out of range; it must be from 0 to " + MAX_COST_MICROS);
+            throw Problem.invalid(name + " " + Values.quote(json.text()) + " is out of range; it must be from 0 to "
+                    + MAX_COST_MICROS);
         }
         return cost;
     }
@@ -64,7 +61,7 @@ return number == JsonValue.OVERFLOW ? Values.timeMs(name, json.text()) : Values.
     /** The code may be in either case. An empty one names no currency. */
     void requireCurrency(String name, JsonValue json, String code) {
         requireString(name, json);
-char[] text = json.characters();
+        char[] text = json.characters();
         int offset = json.offset();
         int length = json.length();
         boolean same = length == code.length();
@@ -80,9 +77,9 @@ char[] text = json.characters();
     /** Copies text of up to {@code maxCharacters} into {@code into} as UTF-8, and returns the number of bytes. */
     int utf8(String name, JsonValue json, int maxCharacters, byte[] into) {
         requireString(name, json);
-if (json.copyPrintable(maxCharacters, into)) {
-return json.length();
-}
+        if (json.copyPrintable(maxCharacters, into)) {
+            return json.length();
+        }
         byte[] encoded = text(name, json, maxCharacters).getBytes(UTF_8);
         System.arraycopy(encoded, 0, into, 0, encoded.length);
         return encoded.length;
@@ -114,7 +111,6 @@ return json.length();
                 at));
     }
 
-    
     private static void requireString(String name, JsonValue json) {
         if (json.token() != JsonToken.VALUE_STRING) {
             throw Problem.invalid(name + " must be a string, not " + kindOf(json));
@@ -124,12 +120,11 @@ return json.length();
     /** Even 1.0 is refused: it has been through floating point, or is in the wrong unit. */
     private static void requireWhole(String name, JsonValue json, String expected) {
         if (json.token() == JsonToken.VALUE_NUMBER_FLOAT) {
-            throw Problem.invalid(name + " " + Values.quote(json.text())
-                    + " has a fraction or an exponent; it must be " + expected);
+            throw Problem.invalid(
+                    name + " " + Values.quote(json.text()) + " has a fraction or an exponent; it must be " + expected);
         }
         if (json.token() != JsonToken.VALUE_NUMBER_INT) {
             throw Problem.invalid(name + " must be " + expected + ", not " + kindOf(json));
         }
     }
-
-    }
+}

@@ -1,8 +1,8 @@
 package clickledger.server.ingest;
 
-import org.jspecify.annotations.Nullable;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.sym.PropertyNameMatcher;

@@ -24,7 +24,8 @@ final class JsonBytes {
     private static final long TOPS = 0x80 * ONES;
     private static final long SPACES = 1L << ' ' | 1L << '\t';
     private static final long LINE_ENDS = 1L << '\n' | 1L << '\r';
-    private static final long[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000};
+    private static final long[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+    };
 
     private final byte[] bytes;
     private final long blanks;
@@ -63,7 +64,12 @@ final class JsonBytes {
         for (int at = from; ; at += Long.BYTES) {
             long word = wordAt(at);
             // A carry or borrow only ever starts at a byte that stops, so the lowest mark is true.
-            long stops = ((word - ' ' * ONES) | (word + ONES) | word | ((word ^ '"' * ONES) - ONES) | ((word ^ '\\' * ONES) - ONES)) & TOPS;
+            long stops = ((word - ' ' * ONES)
+                            | (word + ONES)
+                            | word
+                            | ((word ^ '"' * ONES) - ONES)
+                            | ((word ^ '\\' * ONES) - ONES))
+                    & TOPS;
             if (stops != 0) {
                 return at + (Long.numberOfTrailingZeros(stops) >>> 3);
             }

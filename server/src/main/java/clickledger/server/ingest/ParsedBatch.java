@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
 
 /** The items of one request, sorted into parts by click shard as they are read. */
 final class ParsedBatch<P extends Part> {
@@ -38,8 +37,8 @@ final class ParsedBatch<P extends Part> {
     }
 
     ItemReader<P> reader() {
-return reader;
-}
+        return reader;
+    }
 
     /** Gives the next position to the item that was read last, or to its fault. */
     void add(@Nullable String fault) {

@@ -9,7 +9,6 @@ import clickledger.core.model.Verdict;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.util.List;
-import tools.jackson.core.JsonParser;
 
 /** Reads the verdicts of one author. */
 final class VerdictReader extends ItemReader<VerdictPart> {

@@ -1,40 +1,84 @@
 package clickledger.server.ingest;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.Collections;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import clickledger.server.http.Mutator;
-import java.util.Random;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.server.http.Bytes;
+import clickledger.server.http.Mutator;
 import clickledger.server.http.Problem;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Whatever body the scanner takes, Jackson alone makes the same of it. */
 class ItemScannerTest {
     private static final int SEEDS = Integer.getInteger("fuzz.seeds", 60_000);
 
     private static final List<String> ODD_VALUES = List.of(
-            "null", "true", "false", "0", "-0", "-7", "007", "1.0", "1e3", "2E-2", "1.", "1e", "-", "+1", "nul", "truer",
-            "999999999999999999", "9223372036854775807", "9223372036854775808", "1" + "0".repeat(1_200),
-            "\"\"", "\"12\"", "\"usd\"", "\"void\"", "\"a\\/b\"", "\"\\u00e9\\n\"", "\"\\ud83d\"", "\"\\u12g4\"", "\"\\x\"",
-            "\"é한😀\"", "\"\u007f\"", "\"\t\"", "\"" + "x".repeat(128) + "\"", "\"" + "x".repeat(129) + "\"",
-            "\"" + "x".repeat(70_000) + "\"", "\"2027-01-05T12:00:03\"", "[]", "{}", "[1,]", "[,1]", "{\"a\":1,}", "{\"a\"}",
-            "[1 2]", "[}", "{\"é\":1}", "[".repeat(15) + "]".repeat(15), "[".repeat(70) + "]".repeat(70));
+            "null",
+            "true",
+            "false",
+            "0",
+            "-0",
+            "-7",
+            "007",
+            "1.0",
+            "1e3",
+            "2E-2",
+            "1.",
+            "1e",
+            "-",
+            "+1",
+            "nul",
+            "truer",
+            "999999999999999999",
+            "9223372036854775807",
+            "9223372036854775808",
+            "1" + "0".repeat(1_200),
+            "\"\"",
+            "\"12\"",
+            "\"usd\"",
+            "\"void\"",
+            "\"a\\/b\"",
+            "\"\\u00e9\\n\"",
+            "\"\\ud83d\"",
+            "\"\\u12g4\"",
+            "\"\\x\"",
+            "\"é한😀\"",
+            "\"\u007f\"",
+            "\"\t\"",
+            "\"" + "x".repeat(128) + "\"",
+            "\"" + "x".repeat(129) + "\"",
+            "\"" + "x".repeat(70_000) + "\"",
+            "\"2027-01-05T12:00:03\"",
+            "[]",
+            "{}",
+            "[1,]",
+            "[,1]",
+            "{\"a\":1,}",
+            "{\"a\"}",
+            "[1 2]",
+            "[}",
+            "{\"é\":1}",
+            "[".repeat(15) + "]".repeat(15),
+            "[".repeat(70) + "]".repeat(70));
 
     private static final List<String> UNKNOWN_FIELDS = List.of(
-            "\"agent\":\"Mozilla\\/5.0 (é; \\\"x\\\")\"", "\"geo\": {\"lat\": -1.5e1, \"tags\": [\"a\", null, true, {}]}",
-            "\"ad_id_old\":3", "\"\":false", "\"sourc\":0");
+            "\"agent\":\"Mozilla\\/5.0 (é; \\\"x\\\")\"",
+            "\"geo\": {\"lat\": -1.5e1, \"tags\": [\"a\", null, true, {}]}",
+            "\"ad_id_old\":3",
+            "\"\":false",
+            "\"sourc\":0");
 
     @Test
     void usualBodiesNeedNoParser() {
@@ -76,15 +120,21 @@ class ItemScannerTest {
             this.random = random;
             verdicts = random.nextInt(4) == 0;
             format = random.nextBoolean() ? BodyFormat.JSON : BodyFormat.NDJSON;
-            List<String> items = Stream.generate(() -> item(oddShare)).limit(random.nextInt(1, 4)).toList();
+            List<String> items = Stream.generate(() -> item(oddShare))
+                    .limit(random.nextInt(1, 4))
+                    .toList();
             String text = format == BodyFormat.NDJSON
                     ? String.join(pick(List.of("\n", "\r\n", "\r", " \n\n")), items) + pick(List.of("", "\n"))
-                    : items.size() == 1 && random.nextBoolean() ? items.getFirst() : "[" + blank() + String.join(blank() + "," + blank(), items) + blank() + "]";
+                    : items.size() == 1 && random.nextBoolean()
+                            ? items.getFirst()
+                            : "[" + blank() + String.join(blank() + "," + blank(), items) + blank() + "]";
             body = (blank() + text + blank()).getBytes(UTF_8);
         }
 
         ParsedBatch<?> newBatch() {
-            return verdicts ? new ParsedBatch<>(new VerdictReader("test"), 3, 0) : new ParsedBatch<>(new ClickReader("USD"), 3, 0);
+            return verdicts
+                    ? new ParsedBatch<>(new VerdictReader("test"), 3, 0)
+                    : new ParsedBatch<>(new ClickReader("USD"), 3, 0);
         }
 
         boolean isScanned(byte[] bytes) {
@@ -97,7 +147,9 @@ class ItemScannerTest {
             System.arraycopy(bytes, 0, array, 0, bytes.length);
             List<Object> expected = outcome(batch -> BatchParser.parseByJackson(Bytes.of(bytes), format, batch));
             for (Bytes given : List.of(Bytes.of(bytes), new Bytes(array, bytes.length))) {
-                assertThat(outcome(batch -> BatchParser.parse(given, format, batch))).as("seed %d", seed).isEqualTo(expected);
+                assertThat(outcome(batch -> BatchParser.parse(given, format, batch)))
+                        .as("seed %d", seed)
+                        .isEqualTo(expected);
             }
         }
 
@@ -112,31 +164,52 @@ class ItemScannerTest {
             for (ParsedBatch.Routed<? extends Part> routed : batch.parts()) {
                 Part part = routed.part();
                 outcome.add(routed.shard());
-                outcome.add(IntStream.range(0, part.items()).mapToObj(part::indexOf).toList());
-                outcome.add(part instanceof ClickPart clicks ? ByteBuffer.wrap(ClickPart.join(List.of(clicks)).rows()) : VerdictPart.join(List.of((VerdictPart) part)));
+                outcome.add(
+                        IntStream.range(0, part.items()).mapToObj(part::indexOf).toList());
+                outcome.add(
+                        part instanceof ClickPart clicks
+                                ? ByteBuffer.wrap(
+                                        ClickPart.join(List.of(clicks)).rows())
+                                : VerdictPart.join(List.of((VerdictPart) part)));
             }
             return outcome;
         }
 
         private String item(double oddShare) {
             Map<String, String> values = new TreeMap<>();
-            values.put("click_id", '"' + (random.nextBoolean() ? new UUID(random.nextLong(), random.nextLong()).toString() : "c}, " + random.nextInt(99)) + '"');
+            values.put(
+                    "click_id",
+                    '"'
+                            + (random.nextBoolean()
+                                    ? new UUID(random.nextLong(), random.nextLong()).toString()
+                                    : "c}, " + random.nextInt(99))
+                            + '"');
             values.put("advertiser_id", id());
-            values.put("event_time", pick(List.of("1799150400123", "\"2027-01-05T21:00:03.120+09:00\"", "\"1799150400123\"")));
+            values.put(
+                    "event_time",
+                    pick(List.of("1799150400123", "\"2027-01-05T21:00:03.120+09:00\"", "\"1799150400123\"")));
             if (verdicts) {
                 values.putAll(Map.of("verdict_id", "\"v-1\"", "action", "\"void\"", "public_reason", "\"b\\u00f6t\""));
             } else {
-                values.putAll(Map.of("ad_id", id(), "cost_micros", "" + (random.nextLong(1_000_000_000_000L) >> random.nextInt(42))));
+                values.putAll(Map.of(
+                        "ad_id",
+                        id(),
+                        "cost_micros",
+                        "" + (random.nextLong(1_000_000_000_000L) >> random.nextInt(42))));
                 values.put("source", pick(List.of("\"pub-7\"", "\"püb\"", "null", "\"\"")));
                 values.put("currency", pick(List.of("\"usd\"", "null")));
             }
             List<String> fields = new ArrayList<>();
             values.forEach((name, value) -> {
                 for (int copies = random.nextDouble() < oddShare / 4 ? random.nextInt(3) : 1; copies > 0; copies--) {
-                    fields.add('"' + name + '"' + blank() + ":" + blank() + (random.nextDouble() < oddShare ? pick(ODD_VALUES) : value));
+                    fields.add('"' + name + '"' + blank() + ":" + blank()
+                            + (random.nextDouble() < oddShare ? pick(ODD_VALUES) : value));
                 }
             });
-            fields.add(random.nextDouble() < 3 * oddShare ? pick(List.of("\"other\":", "\"ad\\u005fid\":")) + pick(ODD_VALUES) : pick(UNKNOWN_FIELDS));
+            fields.add(
+                    random.nextDouble() < 3 * oddShare
+                            ? pick(List.of("\"other\":", "\"ad\\u005fid\":")) + pick(ODD_VALUES)
+                            : pick(UNKNOWN_FIELDS));
             Collections.shuffle(fields, random);
             return "{" + blank() + String.join(blank() + "," + blank(), fields) + blank() + "}";
         }

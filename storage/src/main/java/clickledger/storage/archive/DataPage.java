@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import clickledger.core.clicks.archive.RowsDigest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.apache.parquet.bytes.ByteBufferInputStream;
@@ -13,6 +14,11 @@ final class DataPage {
     /** Makes something of a text's bytes, where they lie. */
     interface Text<T> {
         T of(byte[] utf8, int offset, int length);
+    }
+
+    /** Receives a column's values. */
+    interface Codes {
+        void accept(int row, long code);
     }
 
     private static final int NULL = -1;
@@ -78,6 +84,31 @@ final class DataPage {
         return as.of(bytes, textBounds[value], textBounds[value + 1] - textBounds[value]);
     }
 
+    int endRow() {
+        return firstRow + rows;
+    }
+
+    /** Gives each row that is not null, in order. A text is given as its {@link RowsDigest#code}. */
+    void forEachCode(boolean isText, Codes codes) {
+        long[] values = dictionary != null
+                ? dictionary.codes()
+                : isText ? codesOf(bytes, readTextBounds()) : new DeltaReader(bytes, valuesStart).readAll();
+        for (int row = 0; row < rows; row++) {
+            int value = valueOfRow == null ? row : valueOfRow[row];
+            if (value != NULL) {
+                codes.accept(firstRow + row, values[value]);
+            }
+        }
+    }
+
+    private static long[] codesOf(byte[] texts, int[] bounds) {
+        long[] codes = new long[bounds.length - 1];
+        for (int value = 0; value < codes.length; value++) {
+            codes[value] = RowsDigest.code(texts, bounds[value], bounds[value + 1] - bounds[value]);
+        }
+        return codes;
+    }
+
     private int valueOf(int row) {
         return valueOfRow == null ? row - firstRow : valueOfRow[row - firstRow];
     }
@@ -85,12 +116,11 @@ final class DataPage {
     /** A text page is its values' lengths, followed by all their bytes. */
     private int[] readTextBounds() {
         DeltaReader lengths = new DeltaReader(bytes, valuesStart);
-        int[] bounds = new int[lengths.count() + 1];
-        for (int value = 0; value < lengths.count(); value++) {
-            bounds[value + 1] = bounds[value] + (int) lengths.advanceTo(value);
-        }
-        for (int value = 0; value < bounds.length; value++) {
-            bounds[value] += lengths.end();
+        long[] all = lengths.readAll();
+        int[] bounds = new int[all.length + 1];
+        bounds[0] = lengths.end();
+        for (int value = 0; value < all.length; value++) {
+            bounds[value + 1] = bounds[value] + (int) all[value];
         }
         return bounds;
     }

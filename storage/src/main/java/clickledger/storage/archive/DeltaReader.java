@@ -63,6 +63,23 @@ final class DeltaReader {
         return value;
     }
 
+    /** Gives all the values, if it still stands on the first. */
+    long[] readAll() {
+        long[] values = new long[count];
+        if (count > 0) {
+            values[0] = value;
+        }
+        for (int next = 1; next < count; ) {
+            beginMiniblock();
+            long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - width);
+            long bit = nextBit;
+            for (int end = Math.min(count, next + miniblockValues); next < end; next++, bit += width) {
+                values[next] = values[next - 1] + minDelta + (bitsAt(bit) & mask);
+            }
+        }
+        return values;
+    }
+
     /** Where the values end, once the last has been read. */
     int end() {
         return in.position();
@@ -87,15 +104,16 @@ final class DeltaReader {
         long sum = 0;
         long bit = nextBit;
         for (int i = 0; i < values; i++, bit += width) {
-            int at = (int) (bit >>> 3);
-            int shift = (int) bit & 7;
-            long word = (long) WORDS.get(bytes, at) >>> shift;
-            if (width + shift > Long.SIZE) {
-                word |= (long) bytes[at + Long.BYTES] << (Long.SIZE - shift);
-            }
-            sum += word & mask;
+            sum += bitsAt(bit) & mask;
         }
         nextBit = bit;
         return sum;
+    }
+
+    private long bitsAt(long bit) {
+        int at = (int) (bit >>> 3);
+        int shift = (int) bit & 7;
+        long word = (long) WORDS.get(bytes, at) >>> shift;
+        return width + shift > Long.SIZE ? word | (long) bytes[at + Long.BYTES] << (Long.SIZE - shift) : word;
     }
 }

@@ -1,13 +1,18 @@
 package clickledger.storage.archive;
 
+import clickledger.core.clicks.archive.RowsDigest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A dictionary page: each text behind its length. The header's count of them has no checksum, so it isn't used. */
 final class Dictionary {
     private final byte[] bytes;
     private final IntArrayList starts = IntArrayList.of(0);
+
+    private long @Nullable [] codes;
 
     /** @param bytes padded as {@link DeltaReader} needs */
     Dictionary(byte[] bytes) {
@@ -17,6 +22,16 @@ final class Dictionary {
             at += Integer.BYTES + lengths.getInt(at);
             starts.add(at);
         }
+    }
+
+    /** Each entry's {@link RowsDigest#code}. */
+    long[] codes() {
+        if (codes == null) {
+            codes = IntStream.range(0, starts.size() - 1)
+                    .mapToLong(entry -> this.<Long>text(entry, RowsDigest::code))
+                    .toArray();
+        }
+        return codes;
     }
 
     <T> T text(int entry, DataPage.Text<T> as) {

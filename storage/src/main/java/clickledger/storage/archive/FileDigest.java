@@ -1,5 +1,7 @@
 package clickledger.storage.archive;
 
+import static clickledger.storage.archive.ParquetLayout.GROUP_ROWS;
+
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.io.FileStore;
@@ -14,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class FileDigest {
     private static final int READ_BYTES = 1 << 18;
 
-    /** No page is shorter, except the last. */
-    private static final int ROWS_AT_ONCE = 256;
+    private static final int READ_AHEAD_BYTES = 1 << 16;
 
     private FileDigest() {}
 
@@ -23,36 +24,21 @@ final class FileDigest {
         if (file == null) {
             return 0;
         }
-        StoredFile stored = new StoredFile(store, file.ref());
+        StoredFile stored = new StoredFile(store, file.ref(), READ_AHEAD_BYTES);
         stored.check(sha256(stored).equals(file.sha256()), "it has another SHA-256 than its writer says");
-        ParquetReader reader = new ParquetReader(store, file, schema, cache);
-        long[] positions = new long[ROWS_AT_ONCE];
-        long[] values = new long[ROWS_AT_ONCE];
-        boolean[] nulls = new boolean[ROWS_AT_ONCE];
-        LongSummaryStatistics eventTimesMs = new LongSummaryStatistics();
-        long digest = 0;
-        for (int first = 0; first < file.rows(); first += ROWS_AT_ONCE) {
-            int rows = Math.min(ROWS_AT_ONCE, file.rows() - first);
-            reader.read(AttemptTable.POSITION, first, rows, positions, nulls);
-            for (int column = AttemptTable.POSITION + 1; column < schema.size(); column++) {
-                String name = schema.get(column).name();
-                long code = RowsDigest.code(name);
-                boolean isEventTime = name.equals("event_time_ms");
-                reader.read(column, first, rows, values, nulls);
-                for (int i = 0; i < rows; i++) {
-                    if (!nulls[i]) {
-                        digest += RowsDigest.ofValue(code, values[i]) * RowsDigest.weight(positions[i]);
-                        if (isEventTime) {
-                            eventTimesMs.accept(values[i]);
-                        }
-                    }
-                }
+        ParquetReader reader = new ParquetReader(stored, file, schema, cache);
+        Sum sum = new Sum(Math.min(file.rows(), GROUP_ROWS));
+        for (int first = 0; first < file.rows(); first += GROUP_ROWS) {
+            for (int column = 0; column < schema.size(); column++) {
+                sum.begin(schema.get(column));
+                reader.forEachCode(column, first, Math.min(file.rows(), first + GROUP_ROWS), sum);
             }
         }
+        LongSummaryStatistics eventTimesMs = sum.eventTimesMs;
         stored.check(
                 eventTimesMs.getMin() == file.minEventTimeMs() && eventTimesMs.getMax() == file.maxEventTimeMs(),
                 "it has other event times than its writer says");
-        return digest;
+        return sum.digest;
     }
 
     private static String sha256(StoredFile file) {
@@ -62,5 +48,39 @@ final class FileDigest {
             digest.update(file.read(at, length), 0, length);
         }
         return HexFormat.of().formatHex(digest.digest());
+    }
+
+    /** Takes a row group a column at a time, the positions first. */
+    private static final class Sum implements DataPage.Codes {
+        final LongSummaryStatistics eventTimesMs = new LongSummaryStatistics();
+        long digest;
+
+        private final long[] weights;
+        private long columnCode;
+        private boolean isPosition;
+        private boolean isEventTime;
+
+        Sum(int groupRows) {
+            weights = new long[groupRows];
+        }
+
+        void begin(Column column) {
+            columnCode = RowsDigest.code(column.name());
+            isPosition = column.name().equals("position");
+            isEventTime = column.name().equals("event_time_ms");
+        }
+
+        @Override
+        public void accept(int row, long code) {
+            int inGroup = row & (GROUP_ROWS - 1);
+            if (isPosition) {
+                weights[inGroup] = RowsDigest.weight(code);
+            } else {
+                digest += RowsDigest.ofValue(columnCode, code) * weights[inGroup];
+            }
+            if (isEventTime) {
+                eventTimesMs.accept(code);
+            }
+        }
     }
 }

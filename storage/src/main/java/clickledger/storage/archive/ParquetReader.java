@@ -3,7 +3,6 @@ package clickledger.storage.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.clicks.archive.ArchiveFile;
-import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import java.util.List;
@@ -32,10 +31,14 @@ final class ParquetReader {
     private int dictionaryGroup;
 
     ParquetReader(FileStore store, ArchiveFile listed, List<Column> schema, ReadCache cache) {
+        this(new StoredFile(store, listed.ref(), 0), listed, schema, cache);
+    }
+
+    ParquetReader(StoredFile file, ArchiveFile listed, List<Column> schema, ReadCache cache) {
+        this.file = file;
         this.listed = listed;
         this.schema = schema;
         this.cache = cache;
-        file = new StoredFile(store, listed.ref());
         pages = new DataPage[schema.size()];
         index = cache.pageIndex(listed, () -> new PageIndex(file, schema, listed.rows()));
     }
@@ -58,15 +61,10 @@ final class ParquetReader {
         return page(column, row).text(row, (utf8, offset, length) -> new String(utf8, offset, length, UTF_8));
     }
 
-    /** Fills the array with the values from a row on, a text as its {@link RowsDigest#code}. The rows lie in one page. */
-    void read(int column, int firstRow, int rows, long[] values, boolean[] nulls) {
-        DataPage page = page(column, firstRow);
-        boolean isText = schema.get(column).isText();
-        for (int i = 0; i < rows; i++) {
-            nulls[i] = page.isNull(firstRow + i);
-            if (!nulls[i]) {
-                values[i] = isText ? page.<Long>text(firstRow + i, RowsDigest::code) : page.integer(firstRow + i);
-            }
+    /** Gives a column's values in the rows that start and end with a page, as {@link DataPage#forEachCode} does. */
+    void forEachCode(int column, int firstRow, int endRow, DataPage.Codes codes) {
+        for (int row = firstRow; row < endRow; row = page(column, row).endRow()) {
+            page(column, row).forEachCode(schema.get(column).isText(), codes);
         }
     }
 

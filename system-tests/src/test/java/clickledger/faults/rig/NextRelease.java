@@ -28,8 +28,12 @@ public record NextRelease(Path classes) {
         javac.add(edit(folder, "clicks/outbox/BatchSender", "new DeliverBatches\\(", "$0" + gate + ", "));
         javac.add(edit(folder, "ledger/shard/LedgerCommand", "record Gather\\(", "$0" + added + ", "));
         javac.add(edit(folder, "ledger/shard/BatchIntake", "new Gather\\(", "$0" + gate + ", "));
-        javac.add(edit(folder, "control/ControlReplica", "(record Saved\\()(.* concerns\\)) \\{\\}", "$1" + added + ", $2 { Saved($2 { this(true, concerns); } }"));
-assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)))
+        javac.add(edit(
+                folder,
+                "control/ControlReplica",
+                "(record Saved\\()(.* concerns\\)) \\{\\}",
+                "$1" + added + ", $2 { Saved($2 { this(true, concerns); } }"));
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)))
                 .as("javac's exit code")
                 .isZero();
         return new NextRelease(folder);
