@@ -1,12 +1,27 @@
 #!/usr/bin/env bash
-# Times confirmations while three local nodes go from one unpacked release to another, one goes back, and the upgrade is finished.
-#   rolling_upgrade.sh OLD NEW FOLDER PORT [steady]
-# With "steady" it restarts nothing, for comparison. Prime both releases first.
-old=$1/clickledger new=$2/clickledger dir=$3
-"$old" local up --dir "$dir" --port "$4" --set memory.heap=2g --set memory.ids=256m >/dev/null || exit
-trap '"$new" local down --dir "$dir"' EXIT
-"$old" load --dir "$dir" --duration 200s --warm-up 20s 2>/dev/null &
-sleep 35
+# Times confirmations while three local nodes go from this checkout to a build that is one format version on, one goes back, and
+# the upgrade is finished. Run it in the checkout.
+#   rolling_upgrade.sh build NEXT_FOLDER
+#   rolling_upgrade.sh NEXT_FOLDER RATE [PORT]
+if [[ $1 == build ]]; then
+  set -e
+  mkdir -p "$2"
+  tar c --exclude=target --exclude=.git . | tar x -C "$2"
+  cd "$2/core/src/main/java/clickledger/core"
+  added='@clickledger.core.io.Since(2) boolean added, ' gate='context.formatVersion() >= 2, '
+  sed -i '/int newest()/{n;s/return [0-9]*/return 2/}' io/FormatVersion.java
+  sed -i "s/record DeliverBatches(/&$added/" ledger/DeliverBatches.java
+  sed -i "s/new DeliverBatches(/&$gate/" clicks/outbox/BatchSender.java
+  sed -i "s/record Gather(/&$added/" ledger/shard/LedgerCommand.java
+  sed -i "s/new Gather(/&$gate/" ledger/shard/BatchIntake.java
+  exec "$2/clickledger" --version
+fi
+
+old=./clickledger new=$1/clickledger dir=$(mktemp -d)/cluster
+$old local up --dir "$dir" --port "${3:-7400}" >/dev/null || exit
+trap '"$new" local down --dir "$dir" >/dev/null; rm -r "${dir%/*}"' EXIT
+$old load --dir "$dir" --rate "$2" --check 300 --duration 150s --warm-up 25s --json 2>/dev/null | tail -1 &
+sleep 30
 
 restart() { # release, node
   local pid
@@ -15,15 +30,14 @@ restart() { # release, node
   while kill -0 "$pid" 2>/dev/null; do sleep 0.1; done
   "$1" local up --dir "$dir" --only "$2" >/dev/null
   "$1" status --dir "$dir" --wait >/dev/null
-  sleep 15
+  sleep 8
 }
 
-if [[ ${5:-} != steady ]]; then
-  restart "$new" 1
-  restart "$new" 2
-  restart "$old" 2
-  restart "$new" 2
-  restart "$new" 3
-  "$new" upgrade finish --dir "$dir"
-fi
+restart "$new" 1
+restart "$new" 2
+restart $old 2
+restart "$new" 2
+restart "$new" 3
+"$new" upgrade finish --dir "$dir"
+echo "finished after $SECONDS s"
 wait

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public interface Packed {
     void pack(Out out);
 
-    /** @param payloads takes the long byte arrays, if there is one */
+    /** Writes fields. Long byte arrays go to {@code payloads}, if there is that list. */
     record Out(ByteWriter fields, @Nullable List<byte[]> payloads) {
         public void writeBytes(byte[] bytes) {
             if (payloads == null || bytes.length < Wire.SHORTEST_PAYLOAD_BYTES) {

@@ -59,7 +59,7 @@ final class FieldNames {
         for (int left = names.length; left > 0; left--) {
             field = field + 1 == names.length ? 0 : field + 1;
             int at = 4 * field;
-            if (((first & patterns[at + 2]) ^ patterns[at] | (second & patterns[at + 3]) ^ patterns[at + 1]) == 0) {
+            if ((first & patterns[at + 2]) == patterns[at] && (second & patterns[at + 3]) == patterns[at + 1]) {
                 return field;
             }
         }
