@@ -1,7 +1,5 @@
 package clickledger.cluster.host;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatException;
@@ -20,12 +18,14 @@ import clickledger.core.replica.Shards;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The real world, as one run of a replica sees it. */
 record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Replica.Factory factory)
         implements ReplicaContext, Shards {
-private static final Logger LOG = LoggerFactory.getLogger(RunContext.class);
-private static final long UPGRADE_POLL_MS = 5_000;
+    private static final Logger LOG = LoggerFactory.getLogger(RunContext.class);
+    private static final long UPGRADE_POLL_MS = 5_000;
 
     @Override
     public ShardId shard() {
@@ -79,11 +79,15 @@ private static final long UPGRADE_POLL_MS = 5_000;
                             : Steps.done());
         }
         if (checkpoint.formatVersion() > formatVersion()) {
-// Usually this node has yet to hear that an upgrade is finished. Until it is, the release before must be able to start.
-LOG.warn("{} saves no checkpoint of format version {} until the upgrade is finished", shard(), checkpoint.formatVersion());
-return run.loop.adopt(services.loop().after(UPGRADE_POLL_MS)).thenCompose(_ -> save(checkpoint));
-}
-List<FileRef> files = List.copyOf(checkpoint.files());
+            // Usually this node has yet to hear that an upgrade is finished. Until it is, the release before must be
+            // able to start.
+            LOG.warn(
+                    "{} saves no checkpoint of format version {} until the upgrade is finished",
+                    shard(),
+                    checkpoint.formatVersion());
+            return run.loop.adopt(services.loop().after(UPGRADE_POLL_MS)).thenCompose(_ -> save(checkpoint));
+        }
+        List<FileRef> files = List.copyOf(checkpoint.files());
         return run.loop
                 .adopt(CompletableFuture.supplyAsync(() -> run.member.log().baseAt(index), services.loop()))
                 .thenCompose(base -> run.loop.blocking(() -> {

@@ -21,7 +21,7 @@ final class JsonBytes {
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101_0101_0101_0101L;
-    private static final long TOPS = 0x80 * ONES;
+    private static final long TOPS = ONES << 7;
     private static final long SPACES = 1L << ' ' | 1L << '\t';
     private static final long LINE_ENDS = 1L << '\n' | 1L << '\r';
     private static final long[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
