@@ -14,6 +14,7 @@ if [[ $1 == build ]]; then
   sed -i "s/new DeliverBatches(/&$gate/" clicks/outbox/BatchSender.java
   sed -i "s/record Gather(/&$added/" ledger/shard/LedgerCommand.java
   sed -i "s/new Gather(/&$gate/" ledger/shard/BatchIntake.java
+  grep -rl "new DeliverBatches(" "$2/bench/src/main" | xargs -r sed -i "s/new DeliverBatches(/&false, /"
   exec "$2/clickledger" --version
 fi
 
