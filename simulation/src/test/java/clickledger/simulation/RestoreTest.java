@@ -2,109 +2,153 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.cluster.members.RosterKeeper;
-import clickledger.core.backup.Snapshot;
-import clickledger.core.clicks.outbox.HoldBatches;
-import clickledger.core.control.ControlReplica;
-import clickledger.core.replica.SaveCheckpoint;
+import clickledger.cluster.backup.Backup;
+import clickledger.cluster.backup.BackupAudit;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.Restore;
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.backup.Gap;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Disk;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Takes the steps of a backup amid traffic and faults. Whenever {@link Snapshot#misfit} lets the result pass, a cluster
- * that starts from it must keep every invariant, through faults of its own.
+ * Runs the shipping backup a few times amid traffic and faults, while its own machine loses power. Then it restores one of the
+ * snapshots that are left. That cluster must hold all that was confirmed before its backup began, and keep every invariant through
+ * faults of its own.
  */
 class RestoreTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
     private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 100);
-    private static final long HOLD_MS = 60_000;
-    private static final long TIMEOUT_MS = 2000;
     private static final int DAYS = 4;
 
     @Test
-    void aSnapshotThatFitsGivesAnExactCluster() {
-        List<Boolean> fitted =
-                Runs.all(LongStream.range(0, SCHEDULES).boxed().toList(), seed -> "seed " + seed, RestoreTest::run);
-
+    void aRestoredBackupHoldsAllThatWasConfirmedBeforeItAndGivesAnExactCluster() {
+        List<Outcome> outcomes = Runs.all(
+                LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(),
+                seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
+                seed -> new Run(seed).run());
+        int misfits = outcomes.stream().mapToInt(Outcome::misfits).sum();
+        int powerCuts = outcomes.stream().mapToInt(Outcome::powerCuts).sum();
+        int pruned = outcomes.stream().mapToInt(Outcome::pruned).sum();
         System.out.printf(
-                "%d of %d snapshots fitted%n",
-                fitted.stream().filter(fit -> fit).count(), SCHEDULES);
-        assertThat(fitted).as("leader changes spoil some holds, and not all").contains(true, false);
+                "%d restores: %d rounds did not fit, %d backups lost power, %d snapshots were pruned%n",
+                SCHEDULES, misfits, powerCuts, pruned);
+        assertThat(misfits).as("leader changes spoil some holds").isPositive();
+        assertThat(powerCuts).isPositive();
+        assertThat(pruned).isPositive();
     }
 
-    private static boolean run(long seed) {
-        Schedule old = new Schedule(seed);
-        old.faults().start();
-        old.work(40, DAYS);
-        World world = old.world();
-        Map<ShardId, Disk> backups = new HashMap<>();
-        backups.put(ShardId.CONTROL, backUp(old, ShardId.CONTROL));
-        // Half of the schedules go on without faults, so that enough holds last.
-        if (seed % 2 == 0) {
-            old.faults().heal();
-        }
-        for (ShardId shard : world.spec().shards(ShardId.Kind.CLICK)) {
-            world.outside().callLeader(shard, new HoldBatches(HOLD_MS), TIMEOUT_MS);
-        }
-        for (ShardId.Kind kind : List.of(ShardId.Kind.LEDGER, ShardId.Kind.CLICK)) {
-            world.spec().shards(kind).forEach(shard -> backups.put(shard, backUp(old, shard)));
-        }
-        Snapshot snapshot = new Snapshot(
-                world.spec(),
-                world.spec().allShards().stream()
-                        .map(shard -> backups.get(shard).checkpoint())
-                        .toList(),
-                0);
-        if (snapshot.misfit().isPresent()) {
-            return false;
-        }
-        Schedule restored = new Schedule(seed);
-        for (ShardId shard : world.spec().allShards()) {
-            // As in a real restore, the old cluster's nodes don't carry over.
-            byte[] state = shard.equals(ShardId.CONTROL)
-                    ? ControlReplica.edit(snapshot.of(shard), concerns -> concerns.remove(RosterKeeper.NAME))
-                    : snapshot.of(shard).state();
-            restored.world().restore(shard, backups.get(shard), state);
-        }
-        restored.continueFrom(old, snapshot.completeThroughMs());
-        restored.run();
-        return true;
-    }
+    private record Outcome(int misfits, int powerCuts, int pruned) {}
 
-    /** Traffic goes on while it waits. The faults end if they keep the shard from answering for long. */
-    private static Disk backUp(Schedule schedule, ShardId shard) {
-        World world = schedule.world();
-        long deadlineMs = world.scheduler().nowMs() + Inspector.PATIENCE_MS;
-        CompletableFuture<SaveCheckpoint.Logged> logged = null;
-        while (true) {
-            if (logged == null || logged.isCompletedExceptionally()) {
-                logged = world.outside().callLeader(shard, new SaveCheckpoint(), TIMEOUT_MS);
+    private static final class Run {
+        private final long seed;
+        private final Schedule old;
+        private final Scheduler scheduler;
+        private final SplittableRandom random;
+        private final SimulatedDisk disk;
+        private final BackupFolder folder;
+        private final int keep;
+
+        /** By snapshot, what had been confirmed when its backup began. */
+        private final Map<String, Schedule.Confirmed> confirmedBefore = new HashMap<>();
+
+        private int misfits;
+        private int powerCuts;
+
+        Run(long seed) {
+            this.seed = seed;
+            old = new Schedule(seed);
+            scheduler = old.world().scheduler();
+            random = scheduler.random().split();
+            disk = new SimulatedDisk(random.split());
+            folder = new BackupFolder(disk);
+            keep = 1 + random.nextInt(2);
+        }
+
+        Outcome run() {
+            try {
+                old.faults().start();
+                for (int backups = 1 + random.nextInt(3); backups > 0; backups--) {
+                    old.work(20, DAYS);
+                    backUpUntilItSucceeds();
+                }
+                List<String> left = folder.snapshots();
+                restore(left.get(random.nextInt(left.size())));
+                return new Outcome(misfits, powerCuts, confirmedBefore.size() - left.size());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-            schedule.work(1, DAYS);
-            long index = logged.state() == CompletableFuture.State.SUCCESS
-                    ? logged.resultNow().index()
-                    : Long.MAX_VALUE;
-            Optional<Disk> saved = world.group(shard).members().stream()
-                    .map(Member::disk)
-                    .filter(disk -> disk.isWhole() && disk.checkpoint().index() >= index)
-                    .findFirst();
-            if (saved.isPresent()) {
-                return saved.get().backUp();
+        }
+
+        /** Faults may make a backup give up, but not once they are over. */
+        private void backUpUntilItSucceeds() throws IOException {
+            boolean healed = false;
+            while (true) {
+                Schedule.Confirmed confirmed = old.confirmed();
+                disk.cutPowerAtStep(random.nextInt(3) == 0 ? 1 + random.nextInt(150) : 0);
+                boolean finished = false;
+                try {
+                    new Backup(new SimulatedBackupSource(old, DAYS), folder, this::note)
+                            .take(keep, random.nextInt(8) == 0);
+                    finished = true;
+                } catch (SimulatedDisk.PowerCut _) {
+                    powerCuts++;
+                } catch (IOException gaveUp) {
+                    scheduler.check(!healed, Invariant.LIVE_AFTER_HEALING, () -> "a backup fails: " + gaveUp);
+                    old.faults().heal();
+                    old.faults().awaitRecovery();
+                    healed = true;
+                }
+                disk.powerOn();
+                folder.snapshots().forEach(name -> confirmedBefore.putIfAbsent(name, confirmed));
+                audit(finished);
+                if (finished) {
+                    return;
+                }
             }
-            if (world.scheduler().nowMs() > deadlineMs) {
-                schedule.faults().heal();
-            }
-            assertThat(world.scheduler().nowMs())
-                    .as("%s saves a checkpoint", shard)
-                    .isLessThan(deadlineMs + Inspector.PATIENCE_MS);
+        }
+
+        private void note(String progress) {
+            scheduler.trace(() -> "the backup says: " + progress);
+            misfits += progress.contains("stands at batch") ? 1 : 0;
+        }
+
+        private void audit(boolean finished) throws IOException {
+            BackupAudit audit = new BackupAudit(disk);
+            Set<String> lacking = audit.lacking();
+            scheduler.check(lacking.isEmpty(), Invariant.BACKUP_IS_WHOLE, () -> "the snapshots lack " + lacking);
+            Set<String> surplus = finished ? audit.surplus() : Set.of();
+            scheduler.check(surplus.isEmpty(), Invariant.BACKUP_IS_WHOLE, () -> "no snapshot needs " + surplus);
+        }
+
+        private void restore(String name) throws IOException {
+            Restore restore = Restore.of(folder, name, Map.of());
+            long throughMs = restore.snapshot().completeThroughMs();
+            Schedule restored = new Schedule(seed);
+            restored.world().restore(restore);
+            restored.continueFrom(old, throughMs, confirmedBefore.get(name));
+            acceptGap(restored.world(), throughMs);
+            restored.run();
+        }
+
+        private static void acceptGap(World world, long throughMs) {
+            var _ = world.outside()
+                    .callLeader(ShardId.CONTROL, new Gap.Accept(throughMs, "test"), 2000)
+                    .exceptionally(_ -> {
+                        world.scheduler().after(500, () -> acceptGap(world, throughMs));
+                        return null;
+                    });
         }
     }
 }

@@ -23,6 +23,9 @@ final class Schedule {
     /** How much a run did, which shows that it tested something. */
     record Outcome(long fingerprint, int confirmed, int reads, int seals, long adjustments) {}
 
+    /** What the clients had been told at some moment. */
+    record Confirmed(int items, TokenUsers.Confirmed tokens) {}
+
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final boolean miscounting;
@@ -31,6 +34,7 @@ final class Schedule {
     private final Timekeeper time;
     private final Writers writers;
     private final Readers readers;
+    private final TokenUsers tokens;
     private final Faults faults;
     private final Inspector inspector;
     private final BorderTraffic traffic;
@@ -49,6 +53,7 @@ final class Schedule {
         time = new Timekeeper(world);
         writers = new Writers(world);
         readers = new Readers(world, time);
+        tokens = new TokenUsers(world);
         faults = new Faults(world);
         inspector = new Inspector(world);
         traffic = new BorderTraffic(new Random(seed), world.spec().calendar(), setup.clickIds());
@@ -62,11 +67,18 @@ final class Schedule {
         return faults;
     }
 
-    /** For a restored cluster: its clients are the old one's, and may rely on what was confirmed before the gap. */
-    void continueFrom(Schedule old, long completeThroughMs) {
+    Confirmed confirmed() {
+        return new Confirmed(writers.confirmed.size(), tokens.confirmed());
+    }
+
+    /** For a restored cluster: its clients are the old one's, and rely on what was confirmed before the gap or the backup. */
+    void continueFrom(Schedule old, long completeThroughMs, Confirmed beforeBackup) {
+        tokens.continueFrom(old.tokens, beforeBackup.tokens());
         writers.sent.addAll(old.writers.sent);
         writers.certainlyNotStored.addAll(old.writers.certainlyNotStored);
+        writers.confirmed.addAll(old.writers.confirmed.subList(0, beforeBackup.items()));
         old.writers.confirmed.stream()
+                .skip(beforeBackup.items())
                 .filter(told -> told.stampMs() < completeThroughMs)
                 .forEach(writers.confirmed::add);
         time.advanceTo(old.time.nowMs());
@@ -94,6 +106,7 @@ final class Schedule {
         for (int step = 0; step < steps; step++) {
             scheduler.runFor(random.nextInt(300));
             readers.readSomething();
+            tokens.act();
             int kind = random.nextInt(20);
             if (kind < 12) {
                 sendAttempts(1 + random.nextInt(6));
@@ -129,6 +142,7 @@ final class Schedule {
         boolean answered = scheduler.runUntil(writers::allAnswered, Inspector.PATIENCE_MS);
         scheduler.check(answered, LIVE_AFTER_HEALING, () -> "a write is never confirmed");
         faults.awaitRecovery();
+        tokens.checkAllFollow();
         BillingCalendar calendar = world.spec().calendar();
         int lastPeriod = calendar.periodOf(time.nowMs() + DAY_MS / 24);
         long endMs = calendar.cutMs(lastPeriod);

@@ -136,6 +136,9 @@ class LayeringTest {
         noClasses()
                 .that()
                 .resideOutsideOfPackages("..migration..", "..cluster.backup..", "..server.node..")
+                .and()
+                // Readers of the feed keep their cursors for ever.
+                .haveNameNotMatching(".*\\.FeedRoute(\\$.*)?")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("..migration..")

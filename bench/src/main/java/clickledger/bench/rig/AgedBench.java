@@ -60,6 +60,11 @@ record AgedBench(Clusters clusters, LoadOptions load, Output output) {
             seals.awaitLastOfPast();
             measureReads(aged, rows);
             measureSeals(aged, seals, rows);
+            AgedUpkeep upkeep = new AgedUpkeep(aged);
+            rows.put(
+                    "a nightly backup, s",
+                    upkeep.nightlyBackupSeconds(night -> seals.seal(aged.past.days() + WARM_UP_SEALS + SEALS + night)));
+            upkeep.measureScrubbing(rows);
             output.progress("%,d days: %s", days, rows);
             rows.put(
                     String.format(Locale.ROOT, "confirmation p99 at %,.0f/s, ms", load.peak()),

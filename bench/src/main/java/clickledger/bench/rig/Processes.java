@@ -20,10 +20,19 @@ final class Processes {
 
     /** Resident memory; 0 if the process is gone, or the system has no {@code /proc}. */
     static long memoryBytes(ProcessHandle process) {
+        return 1024 * numberInProc(process, "status", "VmRSS:");
+    }
+
+    /** All that its read calls have returned, from the page cache too; 0 as for {@link #memoryBytes}. */
+    static long readBytes(ProcessHandle process) {
+        return numberInProc(process, "io", "rchar:");
+    }
+
+    private static long numberInProc(ProcessHandle process, String file, String label) {
         try {
-            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
-                    .filter(line -> line.startsWith("VmRSS:"))
-                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), file)).stream()
+                    .filter(line -> line.startsWith(label))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
                     .sum();
         } catch (IOException _) {
             return 0;

@@ -3,8 +3,10 @@ package clickledger.cli.backup;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.backup.Backup;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.config.ConfigException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -37,12 +39,20 @@ public final class BackupCommand implements Callable<Integer> {
         }
         try (ClickLedgerClient client = cluster.client().open()) {
             output.report(
-                    new Backup(client, new BackupFolder(folder), line -> output.progress("%s", line))
-                            .take(keep, recheck),
+                    take(new Backup(
+                            new HttpBackupSource(client),
+                            new BackupFolder(folder),
+                            line -> output.progress("%s", line))),
                     done -> output.line(
                             "Snapshot %s in %s is complete up to %s. It took %,d new files, of %,d bytes.",
                             done.snapshot(), folder, done.completeThrough(), done.copiedFiles(), done.copiedBytes()));
         }
         return 0;
+    }
+
+    private Backup.Result take(Backup backup) throws IOException {
+        try (Closeable _ = BackupFolder.lock(folder)) {
+            return backup.take(keep, recheck);
+        }
     }
 }

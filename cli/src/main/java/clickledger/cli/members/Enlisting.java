@@ -14,6 +14,7 @@ import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.server.admin.auth.SeenTokens;
@@ -60,7 +61,7 @@ final class Enlisting {
                 NodeProgress.PATH, Map.of("peer_address", planned.peerAddress(), "url", planned.url()));
         LocalNode node = cluster.addNode(idAt(nodes, planned.url()), slot, machine.settings);
         RosterCopy.write(node.configDir(), addresses(nodes));
-        SeenTokens.forget(node.configDir());
+        SeenTokens.forget(new LocalDisk(node.configDir()));
         node.start(Launch.PLAIN);
     }
 
@@ -122,7 +123,7 @@ final class Enlisting {
         AdminFolder admin = new AdminFolder(directory);
         admin.writeNode(id, address, out, settings);
         RosterCopy.write(out, addresses(nodes));
-        SeenTokens.forget(out);
+        SeenTokens.forget(new LocalDisk(out));
         admin.writeUrls(addresses(nodes).members());
         common.output.progress(
                 "node %d: move %s to %s, and run: clickledger node --config DIR", id, out, address.host());

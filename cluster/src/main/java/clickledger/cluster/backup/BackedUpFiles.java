@@ -1,125 +1,158 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.SmallFile;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.storage.disk.DiskFileStore;
+import clickledger.core.io.Format;
+import clickledger.core.replica.ShardId;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's files in a backup. Each name starts with the file's size and checksum, because two replicas, or one at two
- * times, may use a name for different bytes.
+ * times, may use a name for different bytes. There may be millions, so nothing lists them: what is to be deleted follows from
+ * the checkpoints that were copied and are in no snapshot.
  */
-public final class BackedUpFiles implements AutoCloseable {
+record BackedUpFiles(Disk disk, ShardId shard) {
     /** Gives a file's bytes, or throws. */
-    public interface Source {
+    interface Source {
         void writeTo(OutputStream out) throws IOException;
     }
 
+    @Format("backup.candidates")
+    private record Candidates(List<FileRef> files) {}
+
+    static final String CANDIDATES = "to-prune";
+
+    private static final int FORMAT = 1;
+    private static final int PIECE_BYTES = 1 << 20;
     private static final Pattern OWN_NAME = Pattern.compile("\\d+-[0-9a-f]{8}-.+");
-
-    private final Path directory;
-    private @Nullable DiskFileStore opened;
-
-    BackedUpFiles(Path directory) {
-        this.directory = directory;
-    }
 
     static boolean isOwn(String name) {
         return OWN_NAME.matcher(name).matches();
     }
 
+    /** For the files of a checkpoint, which may never get into a snapshot. */
+    Disk.Store openToAdd(List<FileRef> listed) throws IOException {
+        mayBecomeUnneeded(listed);
+        return openStore();
+    }
+
     /** Without {@code readThrough} it trusts a file that has the right size. */
-    public boolean has(FileRef file, boolean readThrough) {
+    boolean has(FileRef file, boolean readThrough) {
         try {
             if (readThrough) {
-                copyChecked(file, out -> Files.copy(path(file), out), OutputStream.nullOutputStream());
+                read(file, OutputStream.nullOutputStream());
             }
-            return Files.size(path(file)) == file.sizeBytes();
+            return disk.sizeBytes(path(file)) == file.sizeBytes();
         } catch (IOException | DamagedFileException _) {
             return false;
         }
     }
 
     /** The file appears only if the source gives exactly its bytes. */
-    public void add(FileRef file, Source source) throws IOException {
-        try (FileStore.Sink sink = store().create(stored(file).name())) {
+    void add(FileStore store, FileRef file, Source source) throws IOException {
+        try (FileStore.Sink sink = store.create(nameOf(file))) {
             copyChecked(file, source, sink);
             sink.finish();
         }
     }
 
-    public void restore(FileRef file, FileStore into) {
+    void restore(FileRef file, FileStore into) throws IOException {
         try (FileStore.Sink sink = into.create(file.name())) {
-            copyChecked(file, out -> Files.copy(path(file), out), sink);
+            read(file, sink);
             sink.finish();
-        } catch (NoSuchFileException _) {
-            throw new DamagedFileException(path(file).toString(), "it is missing");
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot restore " + path(file), e);
         }
     }
 
-    /** The files that the given parts name. The parts must be here. */
-    public List<FileRef> namedBy(List<FileRef> files) {
-        return files.stream()
-                .flatMap(file -> CheckpointPart.namedBy(store(), stored(file)).stream())
+    /** The files that a part names, and none for any other file. */
+    List<FileRef> namedBy(FileRef file) throws IOException {
+        if (!CheckpointPart.isPart(file)) {
+            return List.of();
+        }
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        read(file, content);
+        return CheckpointPart.namedIn(file.name(), content.toByteArray());
+    }
+
+    /** Notes a checkpoint's files for the next pruning, durably, so that no crash leaves them for good. */
+    void mayBecomeUnneeded(List<FileRef> listed) throws IOException {
+        long last = notes().stream().mapToLong(Long::parseLong).max().orElse(0);
+        // Archive files are needed for ever, and parts name no others. So pruning never has to read a part.
+        List<FileRef> passing = listed.stream()
+                .filter(file -> !file.name().endsWith(FileStore.ARCHIVE_SUFFIX))
                 .toList();
+        SmallFile.write(disk, candidates("/" + (last + 1)), FORMAT, new Candidates(passing));
     }
 
-    public void keepOnly(List<FileRef> files) {
-        Set<String> needed = Stream.concat(files.stream(), namedBy(files).stream())
-                .map(file -> stored(file).name())
-                .collect(Collectors.toSet());
-        store().list().stream()
-                .filter(name -> isOwn(name) && !needed.contains(name))
-                .forEach(store()::delete);
-    }
-
-    @Override
-    public void close() {
-        if (opened != null) {
-            opened.close();
+    /** Deletes the files that may have become unneeded, but for those that {@code kept} lists. */
+    void prune(Set<FileRef> kept) throws IOException {
+        for (String name : notes()) {
+            String path = candidates("/" + name);
+            List<FileRef> noted = SmallFile.readUnlessDamaged(disk, path, FORMAT, Candidates.class)
+                    .map(Candidates::files)
+                    .orElse(List.of());
+            try (Disk.Store store = openStore()) {
+                noted.stream().filter(file -> !kept.contains(file)).forEach(file -> store.delete(nameOf(file)));
+            }
+            disk.delete(path);
         }
     }
 
     /** Opening it discards drafts, which a restore must not do to a backup that runs meanwhile. */
-    private DiskFileStore store() {
-        if (opened == null) {
-            opened = new DiskFileStore(directory);
+    private Disk.Store openStore() {
+        return disk.openStore(shard.toString());
+    }
+
+    private void read(FileRef file, OutputStream into) throws IOException {
+        long sizeBytes = disk.sizeBytes(path(file));
+        if (sizeBytes != file.sizeBytes()) {
+            throw new DamagedFileException(
+                    disk.describe(path(file)), sizeBytes < 0 ? "it is missing" : "it has another size");
         }
-        return opened;
+        copyChecked(
+                file,
+                out -> {
+                    for (long offset = 0; offset < sizeBytes; offset += PIECE_BYTES) {
+                        out.write(disk.read(path(file), offset, (int) Math.min(PIECE_BYTES, sizeBytes - offset)));
+                    }
+                },
+                into);
     }
 
     private void copyChecked(FileRef file, Source source, OutputStream out) throws IOException {
         CRC32C crc = new CRC32C();
         source.writeTo(new CheckedOutputStream(out, crc));
         if ((int) crc.getValue() != file.crc32c()) {
-            throw new DamagedFileException(path(file).toString(), "it fails its checksum");
+            throw new DamagedFileException(disk.describe(path(file)), "it fails its checksum");
         }
     }
 
-    private Path path(FileRef file) {
-        return directory.resolve(stored(file).name());
+    private List<String> notes() throws IOException {
+        return disk.list(candidates("")).stream()
+                .filter(name -> name.matches("\\d{1,18}"))
+                .toList();
     }
 
-    private static FileRef stored(FileRef file) {
-        String name = file.sizeBytes() + "-" + HexFormat.of().toHexDigits(file.crc32c()) + "-" + file.name();
-        return new FileRef(name, file.sizeBytes(), file.crc32c());
+    private String candidates(String rest) {
+        return CANDIDATES + "/" + shard + rest;
+    }
+
+    String path(FileRef file) {
+        return shard + "/" + nameOf(file);
+    }
+
+    private static String nameOf(FileRef file) {
+        return file.sizeBytes() + "-" + HexFormat.of().toHexDigits(file.crc32c()) + "-" + file.name();
     }
 }

@@ -5,16 +5,15 @@ import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.Seeding;
+import clickledger.cluster.machine.Disk;
 import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.control.ControlReplica;
-import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.storage.disk.DiskFileStore;
 import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         }
         Restore restore = of(folder, origin.snapshot(), Map.of());
         if (!restore.snapshot().spec().clusterId().equals(origin.clusterId())) {
-            throw new ConfigException(folder.directory() + " holds the backups of another cluster");
+            throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
         return restore;
     }
@@ -56,14 +55,19 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
 
     /** Copies and checks the files of the node's shards. It can be run again until the node has started. */
     public void seed(NodeConfig config) throws IOException {
-        Seeding seeding = new Seeding(config);
+        seed(new Seeding(config));
+    }
+
+    public void seed(Seeding seeding) throws IOException {
         for (ShardId shard : seeding.shards()) {
             Checkpoint checkpoint = snapshot.of(shard);
-            try (BackedUpFiles backedUp = folder.files(shard);
-                    DiskFileStore store = new DiskFileStore(seeding.filesFolder(shard))) {
-                for (FileRef file : checkpoint.files()) {
-                    backedUp.restore(file, store);
-                    CheckpointPart.namedBy(store, file).forEach(named -> backedUp.restore(named, store));
+            BackedUpFiles backedUp = folder.files(shard);
+            try (Disk.Store store = seeding.openStore(shard)) {
+                for (FileRef listed : checkpoint.files()) {
+                    backedUp.restore(listed, store);
+                    for (FileRef named : backedUp.namedBy(listed)) {
+                        backedUp.restore(named, store);
+                    }
                 }
             }
             seeding.install(

@@ -11,27 +11,31 @@ import java.util.OptionalLong;
 
 /** A file that a checkpoint needs: {@code listed} is the file itself, or the part that names it. */
 record NamedFile(FileRef file, FileRef listed) {
-    /** Parts name only archive files, in the order of their segments, so it reads a few parts however many there are. */
+    /**
+     * Parts name only archive files, in the order of their segments, so it reads a few parts however many there are. The rare
+     * archive file of no segment is looked for from the newest part back.
+     */
     static Optional<NamedFile> find(FileStore store, List<FileRef> listed, String name) {
         Optional<NamedFile> direct = among(listed, name).map(file -> new NamedFile(file, file));
-        OptionalLong segment = ArchiveNames.segmentOf(name);
-        if (direct.isPresent() || segment.isEmpty()) {
+        if (direct.isPresent() || !name.endsWith(FileStore.ARCHIVE_SUFFIX)) {
             return direct;
         }
+        OptionalLong segment = ArchiveNames.segmentOf(name);
         List<FileRef> parts =
                 new ArrayList<>(listed.stream().filter(CheckpointPart::isPart).toList());
         while (!parts.isEmpty()) {
-            int middle = parts.size() / 2;
-            FileRef part = parts.remove(middle);
+            int at = segment.isPresent() ? parts.size() / 2 : parts.size() - 1;
+            FileRef part = parts.remove(at);
             List<FileRef> named = CheckpointPart.namedByIfSound(store, part).orElse(List.of());
             Optional<FileRef> found = among(named, name);
             if (found.isPresent()) {
                 return Optional.of(new NamedFile(found.get(), part));
             }
-            if (!named.isEmpty()) {
-                boolean earlier = segment.getAsLong()
-                        < ArchiveNames.segmentOf(named.getFirst().name()).orElse(0);
-                parts = earlier ? parts.subList(0, middle) : parts.subList(middle, parts.size());
+            OptionalLong last = ArchiveNames.lastSegmentOf(named);
+            if (segment.isPresent() && last.isPresent()) {
+                parts = segment.getAsLong() <= last.getAsLong()
+                        ? parts.subList(0, at)
+                        : parts.subList(at, parts.size());
             }
         }
         return Optional.empty();

@@ -2,7 +2,8 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
-import clickledger.cluster.identity.DiskIdentity;
+import clickledger.cluster.identity.DiskLabel;
+import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
@@ -16,11 +17,19 @@ import java.util.List;
  * Gives a founder of a restored cluster its first checkpoints, before it has ever started. The new logs begin behind
  * them, so a replica that joins later copies the checkpoint and can't replay the log onto an empty state.
  */
-public record Seeding(NodeConfig config) {
+public record Seeding(NodeConfig config, Disk data) {
     public Seeding {
-        if (DiskIdentity.isLabelled(config.dataDir())) {
+        if (data.exists(DiskLabel.FILE)) {
             throw new ConfigException(config.dataDir() + " has been used by a node; a restore needs an unused one");
         }
+    }
+
+    public Seeding(NodeConfig config) {
+        this(config, new LocalDisk(config.dataDir()));
+    }
+
+    public Path filesFolder(ShardId shard) {
+        return config.dataDir().resolve(ShardFolder.filesOf(shard));
     }
 
     /** The shards that this node founds. */
@@ -30,16 +39,13 @@ public record Seeding(NodeConfig config) {
                 .toList();
     }
 
-    public Path filesFolder(ShardId shard) {
-        return config.dataDir().resolve(ShardFolder.filesOf(shard));
+    public Disk.Store openStore(ShardId shard) {
+        return new ShardFolder(data, shard).openStore();
     }
 
-    /** The files must be in {@link #filesFolder} already. */
+    /** The files must be in the shard's {@link #openStore store} already. */
     public void install(ShardId shard, byte[] state, List<FileRef> files) throws IOException {
         // The founders' ids are drawn later, so whoever copies this checkpoint learns them from the next entry.
-        StoredCheckpoint.write(
-                new LocalDisk(config.dataDir()),
-                shard,
-                new StoredCheckpoint(new Base(1, 1, Voters.UNKNOWN), state, files));
+        StoredCheckpoint.write(data, shard, new StoredCheckpoint(new Base(1, 1, Voters.UNKNOWN), state, files));
     }
 }

@@ -16,8 +16,6 @@ import clickledger.raft.Base;
 import clickledger.raft.MemberId;
 import clickledger.raft.Voters;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,11 +83,6 @@ public final class DiskIdentity {
         identity.vouching.serve();
         machine.loop().execute(identity::start);
         return identity;
-    }
-
-    /** Whether a node has ever started on this folder. */
-    public static boolean isLabelled(Path dataDir) {
-        return Files.exists(dataDir.resolve(DiskLabel.FILE));
     }
 
     /**

@@ -58,6 +58,9 @@ public interface Disk {
     /** Replaces a small file, durably and whole or not at all. It creates the folders that it needs. */
     void replace(String path, byte[] content) throws IOException;
 
+    /** Makes a file empty, durably, and creates it if need be. It works on a full disk. */
+    void truncate(String path) throws IOException;
+
     /** Creates a file in a folder that exists. */
     Appender append(String path) throws IOException;
 
@@ -82,9 +85,7 @@ public interface Disk {
     }
 
     /** When a file was written, by the file system's clock. It is 0 if that is unknown, or the file has moved to a cold folder. */
-    default long writtenAtMs(String path) {
-        return 0;
-    }
+    long writtenAtMs(String path);
 
     /** The size of a file, or -1 if there is none. */
     long sizeBytes(String path);

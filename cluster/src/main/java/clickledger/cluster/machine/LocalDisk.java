@@ -116,6 +116,12 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public void truncate(String path) throws IOException {
+        Files.write(resolve(path), new byte[0]);
+        sync(path);
+    }
+
+    @Override
     public Appender append(String path) throws IOException {
         return new DirectAppender(resolve(path));
     }

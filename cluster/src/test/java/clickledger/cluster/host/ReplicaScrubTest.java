@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.ManualNodeLoop;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.machine.WatchedCalls;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
@@ -13,10 +14,6 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +24,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +41,6 @@ class ReplicaScrubTest {
     private final SimulatedDisk stored = new SimulatedDisk(new SplittableRandom(1));
     private final List<FileRef> listed = new ArrayList<>();
     private final List<FileRef> archive = new ArrayList<>();
-    private final Map<String, Long> writtenAtMs = new HashMap<>();
     private final Map<String, List<Long>> checkedAtMs = new HashMap<>();
     private final Set<String> forbidden = new HashSet<>();
     private final List<String> copied = new ArrayList<>();
@@ -61,20 +56,19 @@ class ReplicaScrubTest {
     @BeforeEach
     void writeAYear() throws IOException {
         FileStore files = stored.openStore(ShardFolder.filesOf(SHARD));
-        listed.add(write(files, "a-new-run", DAYS));
-        listed.add(write(files, "an-old-run", 0));
+        listed.add(write(files, "an-old-run"));
         for (int day = 0; day < DAYS; day++) {
             for (int i = 0; i < FILES_A_DAY; i++) {
-                archive.add(write(files, ArchiveNames.of("attempts", SHARD, archive.size(), "0".repeat(16)), day));
+                archive.add(write(files, ArchiveNames.of("attempts", SHARD, archive.size(), "0".repeat(16))));
             }
             List<FileRef> ofDay = archive.subList(archive.size() - FILES_A_DAY, archive.size());
             // As large as a real day's lines are beside its files.
             listed.add(CheckpointPart.write(files, ArchiveNames.ofDay(day), new byte[20_000], ofDay));
-            writtenAtMs.put(ArchiveNames.ofDay(day), day * DAY_MS);
         }
+        listed.addFirst(write(files, "a-new-run"));
         peer = stored.copy();
-        folder = new ShardFolder(watched(Disk.class, stored, this::onDisk), SHARD);
-        store = watched(FileStore.class, files, (method, arguments) -> {
+        folder = new ShardFolder(WatchedCalls.of(Disk.class, stored, this::onDisk), SHARD);
+        store = WatchedCalls.of(FileStore.class, files, (method, arguments) -> {
             assertThat(method).isEqualTo("read");
             partsParsed++;
             readBytes += (int) arguments[4];
@@ -137,7 +131,7 @@ class ReplicaScrubTest {
     void aFileThatExpiresCostsNoLookAtHistory() throws IOException {
         List<FileRef> expiring = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
-            expiring.add(write(files(), "expiring-" + i, DAYS + 1));
+            expiring.add(write(files(), "expiring-" + i));
         }
         listed.addAll(expiring);
         saveCheckpoint();
@@ -209,6 +203,10 @@ class ReplicaScrubTest {
         partsParsed = 0;
         assertThat(NamedFile.find(store, listed, "expired")).isEmpty();
         assertThat(partsParsed).isZero();
+
+        FileRef carried = write(files(), "attempts_carried.parquet");
+        listed.add(10, CheckpointPart.write(files(), "other.part", new byte[0], List.of(carried)));
+        assertThat(NamedFile.find(store, listed, carried.name())).contains(new NamedFile(carried, listed.get(10)));
     }
 
     private void start() {
@@ -224,19 +222,18 @@ class ReplicaScrubTest {
         folder.writeCheckpoint(new StoredCheckpoint(Base.EMPTY, new byte[0], List.copyOf(listed)));
     }
 
-    private FileRef write(FileStore into, String name, int day) {
-        writtenAtMs.put(name, day * DAY_MS);
+    private FileRef write(FileStore into, String name) {
         try (FileStore.Sink sink = into.create(name)) {
             sink.write(new byte[] {1, 2, 3});
             return sink.finish();
         }
     }
 
-    private void onDisk(String method, Object[] arguments) {
+    private void onDisk(String method, Object[] arguments) throws IOException {
         assertThat(method).isNotEqualTo("list");
         if (method.equals("checksum") || method.equals("read")) {
             if (forbidden.contains(nameOf(arguments[0]))) {
-                throw new UncheckedIOException(new AccessDeniedException((String) arguments[0]));
+                throw new AccessDeniedException((String) arguments[0]);
             }
             checked(nameOf(arguments[0]), Math.max(0, stored.sizeBytes((String) arguments[0])));
         }
@@ -249,20 +246,6 @@ class ReplicaScrubTest {
 
     private static String nameOf(Object path) {
         return ((String) path).replaceAll(".*/", "");
-    }
-
-    private <T> T watched(Class<T> type, T real, BiConsumer<String, Object[]> watcher) {
-        InvocationHandler handler = (_, method, arguments) -> {
-            try {
-                watcher.accept(method.getName(), arguments);
-                return method.getName().equals("writtenAtMs")
-                        ? writtenAtMs.get(nameOf(arguments[0]))
-                        : method.invoke(real, arguments);
-            } catch (InvocationTargetException | UncheckedIOException e) {
-                throw e.getCause();
-            }
-        };
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 
     /** It ends when the next starts. */

@@ -31,6 +31,7 @@ public final class SimulatedDisk implements Disk {
     private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
     private Consumer<String> onStep = _ -> {};
     private long stepsToPowerCut;
+    private long replacements;
     private boolean off;
     private long freeBytes = FREE_BYTES;
     private double readErrorRate;
@@ -178,7 +179,14 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void replace(String path, byte[] content) throws IOException {
         requireRoom();
-        change("writes " + path, () -> files.put(path, new SimulatedFile(content.clone())));
+        SimulatedFile file = new SimulatedFile(content.clone());
+        file.serial = ++replacements;
+        change("writes " + path, () -> files.put(path, file));
+    }
+
+    @Override
+    public void truncate(String path) throws IOException {
+        change("empties " + path, () -> files.put(path, new SimulatedFile(new byte[0])));
     }
 
     @Override
@@ -271,6 +279,13 @@ public final class SimulatedDisk implements Disk {
     public boolean exists(String path) {
         requirePower();
         return files.containsKey(path) || !inside(path).isEmpty();
+    }
+
+    /** Only the order is true. */
+    @Override
+    public long writtenAtMs(String path) {
+        SimulatedFile file = files.get(path);
+        return file == null ? 0 : file.serial;
     }
 
     @Override

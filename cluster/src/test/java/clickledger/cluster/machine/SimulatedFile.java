@@ -13,6 +13,8 @@ final class SimulatedFile {
     /** Whether a bad sector makes every read fail. */
     boolean unreadable;
 
+    long serial;
+
     /** Whether its name is durable. */
     boolean named;
 

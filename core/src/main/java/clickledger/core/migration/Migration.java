@@ -1,9 +1,12 @@
 package clickledger.core.migration;
 
 import clickledger.core.backup.Snapshot;
+import clickledger.core.io.Cursors;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -49,6 +52,18 @@ public final class Migration {
                 .shards(ShardId.Kind.CLICK)
                 .forEach(
                         shard -> OldClicks.refuseFirstRelease(migrated.of(shard).state()));
+    }
+
+    /** A ledger shard's place within a cursor of the feed, which readers keep for ever: numbers in base 36, and a checksum. */
+    public static String feedPlace(String old) {
+        if (!old.matches("([0-9a-z]{1,13}\\.){6}[0-9a-z]+")) {
+            return old;
+        }
+        long[] numbers = Arrays.stream(old.split("\\."))
+                .limit(6)
+                .mapToLong(number -> new BigInteger(number, Character.MAX_RADIX).longValue())
+                .toArray();
+        return Cursors.encode("feed entries", numbers);
     }
 
     private static byte[] translate(ShardId shard, byte[] old) {

@@ -1,5 +1,6 @@
 package clickledger.server.billing;
 
+import clickledger.core.io.Cursors;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.model.BillingCalendar;
@@ -9,7 +10,6 @@ import clickledger.core.tokens.Role;
 import clickledger.server.billing.InvoiceExport.Format;
 import clickledger.server.billing.InvoiceRoutes.Invoice;
 import clickledger.server.http.Call;
-import clickledger.server.http.Cursors;
 import clickledger.server.http.Download;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.RenderPool;

@@ -1,12 +1,13 @@
 package clickledger.server.billing;
 
+import clickledger.core.io.Cursors;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.Page;
+import clickledger.core.migration.Migration;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerRoutes.Entry;
 import clickledger.server.http.Call;
-import clickledger.server.http.Cursors;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;
 import clickledger.server.http.RenderPool;
@@ -80,7 +81,8 @@ public final class FeedRoute {
         Reading(NodeServices node, FeedCursor cursor, int limit) {
             this.node = node;
             this.limit = limit;
-            places = new ArrayList<>(cursor.places());
+            places = new ArrayList<>(
+                    cursor.places().stream().map(Migration::feedPlace).toList());
             shard = Math.floorMod(cursor.nextShard(), places.size());
         }
 

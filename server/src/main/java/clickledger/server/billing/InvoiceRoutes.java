@@ -1,5 +1,6 @@
 package clickledger.server.billing;
 
+import clickledger.core.io.Cursors;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.model.ClusterSpec;
@@ -8,7 +9,6 @@ import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerQueries;
 import clickledger.server.http.Call;
-import clickledger.server.http.Cursors;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;

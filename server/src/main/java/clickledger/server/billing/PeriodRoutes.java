@@ -1,5 +1,6 @@
 package clickledger.server.billing;
 
+import clickledger.core.io.Cursors;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
@@ -9,7 +10,6 @@ import clickledger.core.sealing.Reconciliation;
 import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
-import clickledger.server.http.Cursors;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
 import clickledger.server.http.Route;

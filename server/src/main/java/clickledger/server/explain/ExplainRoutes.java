@@ -1,5 +1,6 @@
 package clickledger.server.explain;
 
+import clickledger.core.io.Cursors;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.store.Row;
@@ -10,7 +11,6 @@ import clickledger.server.explain.EntryCauses.CauseCursor;
 import clickledger.server.explain.EntryCauses.ExplainedEntry;
 import clickledger.server.http.Call;
 import clickledger.server.http.Csv;
-import clickledger.server.http.Cursors;
 import clickledger.server.http.Download;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Reply;
@@ -112,7 +112,9 @@ public final class ExplainRoutes {
                         .add(() -> Csv.rows(List.of(Cause.COLUMNS)))
                         .add(
                                 cursor -> entry.list(
-                                        cursor == null ? CauseCursor.START : Cursors.decode(cursor, CauseCursor.class),
+                                        cursor == null
+                                                ? CauseCursor.START
+                                                : Call.decodeCursor(cursor, CauseCursor.class),
                                         CSV_PAGE_ROWS),
                                 EntryCauses.Listing::nextCursor,
                                 page -> Csv.rows(

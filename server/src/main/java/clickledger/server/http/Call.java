@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import clickledger.core.io.Cursors;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -116,6 +117,11 @@ public final class Call {
     /** Where the page starts, as it was given to {@link Cursors#encode}; null for the first page. */
     public <T extends Record> @Nullable T cursor(Class<T> type) {
         String text = optionalText(Parameter.CURSOR.name());
-        return text == null ? null : Cursors.decode(text, type);
+        return text == null ? null : decodeCursor(text, type);
+    }
+
+    public static <T extends Record> T decodeCursor(String text, Class<T> type) {
+        return Cursors.decode(type.getSimpleName(), text, type)
+                .orElseThrow(() -> Problem.invalid("cursor is not a next_cursor of this list"));
     }
 }

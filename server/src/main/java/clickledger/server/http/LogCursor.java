@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import clickledger.core.io.Cursors;
 import clickledger.core.model.ClusterSpec;
 import org.jspecify.annotations.Nullable;
 

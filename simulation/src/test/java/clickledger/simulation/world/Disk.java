@@ -1,19 +1,15 @@
 package clickledger.simulation.world;
 
 import clickledger.cluster.host.StoredCheckpoint;
-import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.raft.Base;
-import clickledger.raft.Voters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -90,40 +86,9 @@ public final class Disk {
         }
     }
 
-    /** The checkpoint and its files, on a disk of their own. */
-    public Disk backUp() {
-        SimulatedDisk elsewhere = new SimulatedDisk(new SplittableRandom(0));
-        Disk copy = new Disk(() -> elsewhere, shard);
-        copy.install(this, checkpoint().index(), checkpoint().state());
-        return copy;
-    }
-
-    /** As a restore does it. */
-    void seed(Disk backup, byte[] state) {
-        install(backup, 1, state);
-    }
-
     Stream<FileRef> checkpointedFiles() {
         Checkpoint checkpoint = checkpoint();
         return checkpoint == null ? Stream.empty() : CheckpointPart.expand(files(), checkpoint.files());
-    }
-
-    private void install(Disk from, long index, byte[] state) {
-        with(into -> {
-            for (FileRef file : from.checkpointedFiles().toList()) {
-                into.replace(
-                        pathOf(file.name()),
-                        from.disk.get().read(pathOf(file.name())).orElseThrow());
-            }
-            StoredCheckpoint.write(
-                    into,
-                    shard,
-                    new StoredCheckpoint(
-                            new Base(index, 1, Voters.UNKNOWN),
-                            state,
-                            from.checkpoint().files()));
-            return into;
-        });
     }
 
     private String pathOf(String name) {

@@ -34,6 +34,10 @@ public enum Invariant {
     /** A durable checkpoint's files are all there, unchanged. */
     CHECKPOINT_IS_WHOLE,
 
+    /** Every snapshot has all its files, also after a power cut, and a finished backup leaves none that no snapshot needs. */
+    BACKUP_IS_WHOLE,
+    /** A node honours a new token and no revoked one once it has been told or has had time to ask, and a restart revives none. */
+    TOKENS_HOLD,
     /** Nothing throws, and no request fails but with a refusal. */
     NO_REPLICA_FAILS,
 

@@ -80,22 +80,10 @@ public final class Node {
             trace("starts");
             Program starting = new Program(world, this);
             Logs.speaker(starting);
-            Map<String, String> settings = Map.of(
-                    "node.id",
-                    "" + id,
-                    "data.dir",
-                    "data",
-                    "disk.reserve",
-                    "1k",
-                    "log.keep",
-                    logKeep,
-                    "node.generation",
-                    "" + generation);
             Predicate<String> later = crashesAt;
             crashesAt = null;
             try {
-                starting.start(
-                        new NodeConfig(Path.of("config"), world.definition(), new Settings(settings, Setting.OF_NODE)));
+                starting.start(config());
                 program = starting;
             } catch (IOException | UncheckedIOException e) {
                 starting.expect(e);
@@ -235,6 +223,21 @@ public final class Node {
 
     public void trace(String event) {
         scheduler.trace(() -> "node " + id + " " + event);
+    }
+
+    NodeConfig config() {
+        Map<String, String> settings = Map.of(
+                "node.id",
+                "" + id,
+                "data.dir",
+                "data",
+                "disk.reserve",
+                "1k",
+                "log.keep",
+                logKeep,
+                "node.generation",
+                "" + generation);
+        return new NodeConfig(Path.of("config"), world.definition(), new Settings(settings, Setting.OF_NODE));
     }
 
     World world() {

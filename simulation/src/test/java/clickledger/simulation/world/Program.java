@@ -63,6 +63,9 @@ final class Program implements Machine {
         roster = new RosterCopy(settings, this);
         replication = Replication.start(
                 settings, this, roster, transport, shard -> Observer.of(world.replicas(), world.group(shard), this));
+        for (World.NodePart part : world.parts()) {
+            part.start(node, this, transport, replication.router());
+        }
     }
 
     @Override

@@ -1,13 +1,18 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.host.Seeding;
+import clickledger.cluster.machine.Machine;
 import clickledger.cluster.members.Roster;
+import clickledger.cluster.net.Transport;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,6 +30,12 @@ public final class World {
         CompletableFuture<?> answer(int node, Request<?> request);
     }
 
+    /** A further part of each node's program, which starts and dies with it. */
+    public interface NodePart {
+        void start(Node node, Machine machine, Transport transport, Shards shards) throws IOException;
+    }
+
+    private final List<NodePart> parts = new ArrayList<>();
     private final Scheduler scheduler;
     private final Replica.Factory replicas;
     private final Network network;
@@ -47,10 +58,21 @@ public final class World {
         scheduler.after(0, () -> nodes.forEach(Node::start));
     }
 
-    /** Before anything has run: starts a shard from a backup's files, and a state that may differ from the backup's. */
-    public void restore(ShardId shard, Disk backup, byte[] state) {
-        definition = define(spec(), nodes.size(), new ClusterDefinition.Origin("old", "snapshot"));
-        group(shard).members().forEach(member -> member.disk().seed(backup, state));
+    /** Before anything has run. */
+    public void restore(Restore restore) throws IOException {
+        definition = define(spec(), nodes.size(), new ClusterDefinition.Origin("old", restore.name()));
+        for (Node node : nodes) {
+            restore.seed(new Seeding(node.config(), node.dataDisk()));
+        }
+    }
+
+    /** Before anything has run. */
+    public void onStart(NodePart part) {
+        parts.add(part);
+    }
+
+    List<NodePart> parts() {
+        return parts;
     }
 
     public void serveNodeRequests(NodeService with) {

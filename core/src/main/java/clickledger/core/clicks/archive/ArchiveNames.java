@@ -1,8 +1,10 @@
 package clickledger.core.clicks.archive;
 
 import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.FileRef;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ShardId;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -30,5 +32,11 @@ public final class ArchiveNames {
     public static OptionalLong segmentOf(String name) {
         Matcher matcher = NAME.matcher(name);
         return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
+    }
+
+    public static OptionalLong lastSegmentOf(List<FileRef> files) {
+        return files.stream()
+                .flatMapToLong(file -> segmentOf(file.name()).stream())
+                .max();
     }
 }

@@ -1,15 +1,12 @@
 package clickledger.core.ledger.read;
 
+import clickledger.core.io.Cursors;
 import clickledger.core.ledger.Page;
 import clickledger.core.replica.Refusal;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.util.zip.CRC32C;
 
-/** The text of page cursors: numbers in base 36, then a checksum that also tells one list's cursors from another's. */
+/** The cursors of one of the ledger's lists, each a few numbers. */
 final class LedgerCursors {
-    private static final int RADIX = Character.MAX_RADIX;
     private static final int MAX_LIMIT = 1_000_000;
 
     private final String list;
@@ -28,12 +25,7 @@ final class LedgerCursors {
     }
 
     String encode(long... values) {
-        String text = Arrays.stream(values)
-                .mapToObj(value -> Long.toString(value, RADIX))
-                .collect(Collectors.joining("."));
-        CRC32C crc = new CRC32C();
-        crc.update((list + text).getBytes(StandardCharsets.UTF_8));
-        return text + "." + Long.toString(crc.getValue(), RADIX);
+        return Cursors.encode(list, values);
     }
 
     /** Checks the page, and gives its cursor's numbers. They are all 0 for the first page. */
@@ -45,21 +37,10 @@ final class LedgerCursors {
         if (cursor == null) {
             return new long[fields];
         }
-        long[] values;
-        try {
-            values = Arrays.stream(cursor.split("\\.", -1))
-                    .limit(fields)
-                    .mapToLong(text -> Long.parseLong(text, RADIX))
-                    .toArray();
-        } catch (NumberFormatException e) {
-            throw invalid();
-        }
-        if (values.length != fields
-                || Arrays.stream(values, 0, unsignedFields).anyMatch(value -> value < 0)
-                || !encode(values).equals(cursor)) {
-            throw invalid();
-        }
-        return values;
+        return Cursors.decode(list, cursor, long[].class)
+                .filter(values -> values.length == fields
+                        && Arrays.stream(values, 0, unsignedFields).allMatch(value -> value >= 0))
+                .orElseThrow(this::invalid);
     }
 
     Refusal invalid() {

@@ -1,12 +1,10 @@
 package clickledger.server.admin.auth;
 
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.SmallFile;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.Format;
-import clickledger.storage.disk.Durable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 
 /**
  * How far a node has followed the token table, kept beside its configuration so that a restart undoes no revocation.
@@ -31,25 +29,19 @@ public record SeenTokens(long version, Admin admin) {
     private static final SeenTokens UNKNOWN = new SeenTokens(Long.MAX_VALUE, Admin.UNKNOWN);
 
     /** Makes a node honour no token until it has heard from the control shard's leader. It needs no free space. */
-    public static void forget(Path configDir) throws IOException {
-        Files.write(
-                configDir.resolve(FILE),
-                new byte[0],
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
+    public static void forget(Disk config) throws IOException {
+        config.truncate(FILE);
     }
 
-    static SeenTokens read(Path configDir) throws IOException {
+    static SeenTokens read(Disk config) throws IOException {
         try {
-            return Durable.read(configDir.resolve(FILE), FORMAT, SeenTokens.class)
-                    .orElse(FOUNDER);
+            return SmallFile.read(config, FILE, FORMAT, SeenTokens.class).orElse(FOUNDER);
         } catch (DamagedFileException _) {
             return UNKNOWN;
         }
     }
 
-    void write(Path configDir) throws IOException {
-        Durable.write(configDir.resolve(FILE), FORMAT, this);
+    void write(Disk config) throws IOException {
+        SmallFile.write(config, FILE, FORMAT, this);
     }
 }

@@ -1,5 +1,7 @@
 package clickledger.server.admin.auth;
 
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -24,10 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,18 +43,17 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     private static final long POLL_MS = 2_000;
     private static final long FIRST_POLL_MS = 50;
     private static final long TIMEOUT_MS = 1_500;
-    private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final long FRESH_MS = 10_000;
 
     private final Shards shards;
     private final Config config;
     private final ByteBuffer adminHash;
     private final Map<ByteBuffer, Caller> callers = new ConcurrentHashMap<>();
     private final Map<ByteBuffer, String> revokedNames = new ConcurrentHashMap<>();
-    private final ScheduledExecutorService worker = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("tokens").daemon().factory());
-
+    private final Worker worker;
+    private final AtomicInteger replicaTurn = new AtomicInteger();
     private volatile long version;
-    private volatile long confirmedNs = System.nanoTime() - FRESH_NS;
+    private volatile long confirmedMs;
     private volatile boolean loaded;
     private volatile Admin admin;
 
@@ -66,17 +65,36 @@ public final class TokenCache implements Authenticator, AutoCloseable {
      *
      * @param adminRevoked by the setting {@code admin.token}, which the node passes on to the whole cluster
      */
-    public record Config(Path directory, byte[] adminTokenSha256, boolean adminRevoked) {}
+    public record Config(Disk folder, byte[] adminTokenSha256, boolean adminRevoked) {
+        public Config(Path directory, byte[] adminTokenSha256, boolean adminRevoked) {
+            this(new LocalDisk(directory), adminTokenSha256, adminRevoked);
+        }
+    }
+
+    /** One thread that may wait for the disk, and the monotonic clock. The seeded simulation brings its own. */
+    public interface Worker extends Executor {
+        void schedule(long delayMs, Runnable task);
+
+        long elapsedMs();
+
+        void close();
+    }
 
     /** Asks a node to catch up with the control shard now. */
     @Format("tokens.refresh")
     public record Refresh() implements Request<Done> {}
 
     public TokenCache(Shards shards, Config config) throws IOException {
+        this(shards, config, new TokenThread());
+    }
+
+    public TokenCache(Shards shards, Config config, Worker worker) throws IOException {
+        this.worker = worker;
+        confirmedMs = worker.elapsedMs() - FRESH_MS;
         this.shards = shards;
         this.config = config;
         adminHash = ByteBuffer.wrap(config.adminTokenSha256().clone());
-        seen = SeenTokens.read(config.directory());
+        seen = SeenTokens.read(config.folder());
         admin = seen.admin();
     }
 
@@ -88,15 +106,13 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                     if (failure != null) {
                         LOG.debug("the tokens can't be refreshed now", failure);
                     }
-                    if (!worker.isShutdown()) {
-                        var _ = worker.schedule(this::poll, loaded ? POLL_MS : FIRST_POLL_MS, TimeUnit.MILLISECONDS);
-                    }
+                    worker.schedule(loaded ? POLL_MS : FIRST_POLL_MS, this::poll);
                 });
     }
 
     /** Completes once the cache has every change that was committed before the call, and a restart would keep them. */
     public CompletableFuture<Done> refresh() {
-        long startNs = System.nanoTime();
+        long startMs = worker.elapsedMs();
         return shards.callLeader(ShardId.CONTROL, new ReadChanges(version, true), TIMEOUT_MS)
                 .thenComposeAsync(
                         changes -> {
@@ -104,7 +120,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                             if (changes.more()) {
                                 return refresh();
                             }
-                            confirmedNs = startNs;
+                            confirmedMs = startMs;
                             return CompletableFuture.completedFuture(Done.DONE);
                         },
                         worker);
@@ -132,7 +148,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         if (caller == null
                 && Secrets.couldBeOne(token)
                 && !revokedNames.containsKey(hash)
-                && System.nanoTime() - confirmedNs >= FRESH_NS) {
+                && worker.elapsedMs() - confirmedMs >= FRESH_MS) {
             throw cannotTell();
         }
         return caller;
@@ -146,7 +162,6 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     @Override
     public void close() {
-        worker.shutdownNow();
         worker.close();
     }
 
@@ -174,7 +189,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         if (nodes.isEmpty()) {
             return CompletableFuture.completedFuture(Done.DONE);
         }
-        int node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+        int node = nodes.get(Math.floorMod(replicaTurn.getAndIncrement(), nodes.size()));
         return shards.callReplica(node, ShardId.CONTROL, new ReadChanges(version, false), TIMEOUT_MS)
                 .thenApplyAsync(
                         changes -> {
@@ -211,11 +226,11 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         }
         try {
             try {
-                now.write(config.directory());
+                now.write(config.folder());
                 seen = now;
             } catch (IOException e) {
                 LOG.warn("cannot save which tokens are revoked, so a restart will need a quorum: {}", e.toString());
-                SeenTokens.forget(config.directory());
+                SeenTokens.forget(config.folder());
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

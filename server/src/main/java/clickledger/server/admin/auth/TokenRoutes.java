@@ -1,12 +1,12 @@
 package clickledger.server.admin.auth;
 
+import clickledger.core.io.Cursors;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.server.http.Call;
 import clickledger.server.http.Caller;
-import clickledger.server.http.Cursors;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;

@@ -9,6 +9,7 @@ import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.ledger.ListSealedFiles;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.ColdFolder;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Moves a replica's files of old periods off the data disk. It looks at a file when that becomes old, and again only if a
@@ -31,6 +34,7 @@ import java.util.concurrent.TimeoutException;
  */
 final class ColdMover {
     private static final long TIMEOUT_MS = 10_000;
+    private static final Pattern OF_A_PERIOD = Pattern.compile(".*-(\\d{4}-\\d\\d-\\d\\d)(\\.part|-\\w+\\.parquet)");
 
     private final ReplicaHost host;
     private final Path dataDir;
@@ -71,13 +75,13 @@ final class ColdMover {
         Position position = positionOf(progress);
         int moved = 0;
         for (String name : progress.arrivals()) {
-            Optional<FileRef> arrived = progress.arrival(name);
-            if (name.endsWith(CheckpointPart.SUFFIX)) {
-                if (name.compareTo(ArchiveNames.ofDay(position.nextPeriod())) < 0) {
-                    moved += move(shard, filesOfDay(shard, name));
-                }
-            } else if (ArchiveNames.segmentOf(name).orElse(Long.MAX_VALUE) < position.endSegment()) {
-                moved += move(shard, arrived.stream().toList());
+            if (isBehind(position, name)) {
+                boolean isPart = name.endsWith(CheckpointPart.SUFFIX);
+                moved += move(
+                        shard,
+                        isPart
+                                ? filesOfDay(shard, name)
+                                : progress.arrival(name).stream().toList());
             }
             progress.settle(name);
         }
@@ -85,12 +89,20 @@ final class ColdMover {
             List<FileRef> files = filesOfDay(shard, ArchiveNames.ofDay(period));
             if (!files.isEmpty()) {
                 moved += move(shard, files);
-                long lastSegment =
-                        ArchiveNames.segmentOf(files.getLast().name()).orElseThrow();
-                progress.write(new Position(period + 1, lastSegment + 1));
+                long endSegment = ArchiveNames.lastSegmentOf(files).orElse(position.endSegment() - 1) + 1;
+                position = new Position(period + 1, endSegment);
+                progress.write(position);
             }
         }
         return moved;
+    }
+
+    /** The files that are kept for ever have either a segment or a period in their names. */
+    private static boolean isBehind(Position position, String name) {
+        Matcher period = OF_A_PERIOD.matcher(name);
+        return period.matches()
+                ? period.group(1).compareTo(BillingCalendar.name(position.nextPeriod())) < 0
+                : ArchiveNames.segmentOf(name).orElse(Long.MAX_VALUE) < position.endSegment();
     }
 
     private int moveLedger(ColdProgress progress, int throughPeriod)

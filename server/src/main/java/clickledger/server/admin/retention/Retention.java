@@ -12,7 +12,6 @@ import clickledger.core.replica.Shards;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.time.GetClusterTime;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -49,12 +48,7 @@ public final class Retention implements AutoCloseable {
         this.host = host;
         spec = config.spec();
         hotMs = config.settings().get(Setting.RETENTION_HOT).toMillis();
-        Path coldDir = config.dataDir()
-                .resolve(config.settings().get(Setting.COLD_DIR))
-                .resolve(spec.clusterId())
-                .resolve("node-" + config.nodeId())
-                .normalize();
-        mover = new ColdMover(host, config.dataDir(), coldDir, spec.firstPeriod());
+        mover = new ColdMover(host, config.dataDir(), config.coldDir(), spec.firstPeriod());
         throughPeriod = spec.firstPeriod() - 1;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.core.replica.Refusal;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
@@ -153,7 +154,7 @@ class TokenCacheTest {
 
     @Test
     void anAddedNodeHonoursNoTokenUntilItHasHeardTheLeader() throws IOException {
-        SeenTokens.forget(configDir);
+        SeenTokens.forget(new LocalDisk(configDir));
         restartInAMinority(token(null));
         assertCannotTell(FakeCluster.ADMIN);
         assertCannotTell(SECRET);

@@ -83,6 +83,22 @@ class ColdMoverTest {
     }
 
     @Test
+    void aFileOfAPeriodMovesWithItsDayAndAgainAfterARepair() throws Exception {
+        String carried = "attempts_carried-click-0-1970-01-01-0123456789abcdef.parquet";
+        try (DiskFileStore store = store(CLICKS)) {
+            List<FileRef> files = List.of(write(CLICKS, attempts(0)), write(CLICKS, carried));
+            CheckpointPart.write(store, ArchiveNames.ofDay(1), new byte[0], files);
+        }
+        assertThat(started().move(CLICKS, 1)).isEqualTo(2);
+
+        arrive(CLICKS, write(CLICKS, carried));
+        arrive(CLICKS, write(CLICKS, carried.replace("01-01", "01-03")));
+
+        assertThat(started().move(CLICKS, 1)).isOne();
+        assertThat(host.file(CLICKS, carried)).isSymbolicLink();
+    }
+
+    @Test
     void aLedgersFileIsLookedAtOnceAndAgainAfterARepair() throws Exception {
         ColdMover mover = started();
         statements.add(write(LEDGER, "statement-0"));

@@ -1,0 +1,85 @@
+package clickledger.bench.rig;
+
+import static clickledger.bench.rig.AgedBench.median;
+import static clickledger.bench.rig.AgedBench.require;
+
+import clickledger.cli.backup.HttpBackupSource;
+import clickledger.cli.local.LocalNode;
+import clickledger.cluster.backup.Backup;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.BackupSource;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+
+/** Measures the work that goes over all of a cluster's files: nightly backups, and scrubbing. */
+record AgedUpkeep(AgedCluster aged) {
+    private static final int NIGHTS = 3;
+    private static final Duration IDLE = Duration.ofSeconds(30);
+
+    /** The median of some backups, each after one more day and each pruning the last. */
+    double nightlyBackupSeconds(IntConsumer sealDay) throws IOException {
+        Path directory = aged.cluster.directory().resolve("backups");
+        BackupFolder folder = new BackupFolder(directory);
+        BackupSource source = new HttpBackupSource(aged.client);
+        linkPast(source, folder, directory);
+        new Backup(source, folder, _ -> {}).take(1, false);
+        List<Double> seconds = new ArrayList<>();
+        for (int night = 0; night < NIGHTS; night++) {
+            sealDay.accept(night);
+            long startNs = System.nanoTime();
+            Backup.Result result = new Backup(source, folder, _ -> {}).take(1, false);
+            seconds.add((System.nanoTime() - startNs) / 1e9);
+            require(result.copiedFiles() > 0, "a backup copied nothing of a new day");
+        }
+        return median(seconds);
+    }
+
+    /** An idle node does little else. */
+    void measureScrubbing(Map<String, Double> rows) {
+        LocalNode node = aged.cluster.node(1);
+        ProcessHandle process = node.process().orElseThrow();
+        long readBytes = Processes.readBytes(process);
+        long cpuNs = Processes.cpuNs(process);
+        long startNs = System.nanoTime();
+        LockSupport.parkNanos(IDLE.toNanos());
+        double tookNs = System.nanoTime() - startNs;
+        double bytesPerSecond = (Processes.readBytes(process) - readBytes) * 1e9 / tookNs;
+        rows.put(
+                "idle reads, % of scrub.rate",
+                100 * bytesPerSecond / node.config().settings().get(Setting.SCRUB_RATE));
+        rows.put("idle CPU, % of a core", 100 * (Processes.cpuNs(process) - cpuNs) / tookNs);
+    }
+
+    /** Stands in for the hours of a first backup, with hard links to the node's own archive. */
+    private void linkPast(BackupSource source, BackupFolder folder, Path directory) throws IOException {
+        ShardId shard = ShardId.click(0);
+        NodeConfig config = aged.cluster.node(1).config();
+        Path files = config.dataDir().resolve(shard + "/files");
+        Files.createDirectories(directory.resolve(shard.toString()));
+        for (FileRef part :
+                source.checkpoint(shard, config.nodeId()).orElseThrow().files()) {
+            if (CheckpointPart.isPart(part)) {
+                for (FileRef file :
+                        CheckpointPart.namedIn(part.name(), Files.readAllBytes(files.resolve(part.name())))) {
+                    Path own = files.resolve(file.name());
+                    Files.createLink(
+                            directory.resolve(folder.pathOf(shard, file)),
+                            Files.isSymbolicLink(own) ? files.resolve(Files.readSymbolicLink(own)) : own);
+                }
+            }
+        }
+        Processes.syncFileSystem(directory);
+    }
+}

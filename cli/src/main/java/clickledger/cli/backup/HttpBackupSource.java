@@ -1,0 +1,96 @@
+package clickledger.cli.backup;
+
+import clickledger.cli.local.Polling;
+import clickledger.client.ApiException;
+import clickledger.client.ClickLedgerClient;
+import clickledger.client.http.Response;
+import clickledger.cluster.backup.BackupSource;
+import clickledger.cluster.host.RemoteReplica;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Wire;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import tools.jackson.databind.JsonNode;
+
+/** The running cluster, through the backup routes. */
+public record HttpBackupSource(ClickLedgerClient client) implements BackupSource {
+    private static final int SHARDS_AT_ONCE = 4;
+
+    @Override
+    public ClusterSpec spec() {
+        Response answer = client.request("GET", "/v1/backup/spec", null);
+        if (answer.status() != 200) {
+            throw ApiException.of(answer);
+        }
+        return Wire.decode(answer.body(), ClusterSpec.class);
+    }
+
+    @Override
+    public List<Integer> nodes(ShardId shard) {
+        return client.get(path(shard))
+                .required("nodes")
+                .valueStream()
+                .map(JsonNode::asInt)
+                .toList();
+    }
+
+    @Override
+    public Optional<Checkpoint> checkpoint(ShardId shard, int node) {
+        return Optional.of(client.request("GET", path(shard) + "/checkpoint?node=" + node, null))
+                .filter(answer -> answer.status() == 200)
+                .map(answer -> Wire.decode(answer.body(), Checkpoint.class));
+    }
+
+    @Override
+    public long askForCheckpoint(ShardId shard) {
+        return client.postRepeatable(path(shard) + "/checkpoint", Map.of())
+                .required("index")
+                .asLong();
+    }
+
+    @Override
+    public byte[] piece(ShardId shard, int node, FileRef file, long offset) throws IOException {
+        String query =
+                "?node=" + node + "&size=" + file.sizeBytes() + "&piece=" + (offset / RemoteReplica.PIECE_BYTES + 1);
+        Response answer = client.request("GET", path(shard) + "/files/" + file.name() + query, null);
+        if (answer.status() != 200) {
+            throw new IOException("node " + node + " answers " + answer.status() + " for " + file.name());
+        }
+        return answer.body();
+    }
+
+    @Override
+    public void hold(Duration time) {
+        client.postRepeatable("/v1/backup/hold", Map.of("seconds", time.toSeconds()));
+    }
+
+    @Override
+    public long leaptMs() {
+        return client.get("/v1/clock").required("leapt_ms").longValue();
+    }
+
+    @Override
+    public boolean await(Duration limit, BooleanSupplier condition) {
+        return Polling.until(limit, condition);
+    }
+
+    @Override
+    public <R> List<R> forEach(List<ShardId> shards, Function<ShardId, R> work) {
+        return shards.stream()
+                .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, work))
+                .toList();
+    }
+
+    private static String path(ShardId shard) {
+        return "/v1/backup/shards/" + shard;
+    }
+}

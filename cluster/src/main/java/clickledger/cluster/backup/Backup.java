@@ -1,0 +1,154 @@
+package clickledger.cluster.backup;
+
+import clickledger.cluster.config.ConfigException;
+import clickledger.core.backup.Snapshot;
+import clickledger.core.control.ControlSnapshot;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * Takes one backup of a running cluster. It first copies the files of the checkpoints that exist, which may take hours.
+ * Then a short round takes new checkpoints that fit together, and copies the little that they add. Nothing is pinned, so
+ * a round starts again if a replica drops a file under it. The caller keeps other backups out of the folder.
+ */
+public final class Backup {
+    public record Result(String snapshot, String completeThrough, long copiedFiles, long copiedBytes) {}
+
+    private static final int MAX_ROUNDS = 8;
+    private static final Duration HOLD = Duration.ofMinutes(2);
+    private static final Duration CHECKPOINT_LIMIT = Duration.ofMinutes(2);
+
+    private final BackupSource source;
+    private final BackupFolder folder;
+    private final Consumer<String> progress;
+    private final ClusterSpec spec;
+    private final Map<ShardId, ShardBackup> shards = new HashMap<>();
+
+    public Backup(BackupSource source, BackupFolder folder, Consumer<String> progress) {
+        this.source = source;
+        this.folder = folder;
+        this.progress = progress;
+        spec = source.spec();
+    }
+
+    /** With {@code recheck} it reads the files that the folder has already, and fetches the damaged ones again. */
+    public Result take(int keep, boolean recheck) throws IOException {
+        prepare(recheck);
+        source.forEach(spec.allShards(), shard -> {
+            Optional<Checkpoint> existing = checkpoint(shard, 0);
+            existing.ifPresent(checkpoint -> copyFiles(shard, checkpoint));
+            progress.accept("copied " + shard + " as of its last checkpoint");
+            return existing;
+        });
+        Snapshot snapshot = fittingSnapshot();
+        String name = folder.add(snapshot);
+        folder.prune(keep);
+        return new Result(
+                name,
+                Instant.ofEpochMilli(snapshot.completeThroughMs()).toString(),
+                shards.values().stream().mapToLong(ShardBackup::copiedFiles).sum(),
+                shards.values().stream().mapToLong(ShardBackup::copiedBytes).sum());
+    }
+
+    private void prepare(boolean recheck) throws IOException {
+        Snapshot last = folder.snapshots().isEmpty() ? null : folder.read(folder.newest());
+        if (last != null && !last.spec().clusterId().equals(spec.clusterId())) {
+            throw new ConfigException(folder.describe() + " holds the backups of another cluster");
+        }
+        for (ShardId shard : spec.allShards()) {
+            ShardBackup backup = new ShardBackup(source, folder.files(shard), recheck);
+            if (last != null && !recheck) {
+                backup.buildOn(last.of(shard), Long.parseLong(folder.newest()));
+            }
+            shards.put(shard, backup);
+        }
+    }
+
+    private Snapshot fittingSnapshot() throws IOException {
+        for (int round = 1; ; round++) {
+            Map<ShardId, Checkpoint> taken = new ConcurrentHashMap<>();
+            Checkpoint controlBefore = takeCheckpoint(ShardId.CONTROL);
+            Optional<String> problem;
+            try {
+                problem = takeAll(ShardId.Kind.LEDGER, taken).or(() -> takeAll(ShardId.Kind.CLICK, taken));
+            } finally {
+                source.hold(Duration.ZERO);
+            }
+            problem = problem.or(() -> takeControl(controlBefore, taken));
+            if (problem.isEmpty()) {
+                Snapshot snapshot = new Snapshot(
+                        spec,
+                        spec.allShards().stream().map(taken::get).toList(),
+                        spec.manualClock() ? 0 : source.leaptMs());
+                problem = snapshot.misfit();
+                if (problem.isEmpty()) {
+                    return snapshot;
+                }
+            }
+            if (round == MAX_ROUNDS) {
+                throw new IOException("gave up after " + round + " rounds: " + problem.get());
+            }
+            progress.accept("starting the last round again: " + problem.get());
+        }
+    }
+
+    /** Takes and copies new checkpoints of all shards of a kind, and says what went wrong. */
+    private Optional<String> takeAll(ShardId.Kind kind, Map<ShardId, Checkpoint> taken) {
+        return source.forEach(spec.shards(kind), shard -> takeOne(shard, taken)).stream()
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    private Optional<String> takeOne(ShardId shard, Map<ShardId, Checkpoint> taken) {
+        source.hold(HOLD);
+        Checkpoint checkpoint = takeCheckpoint(shard);
+        taken.put(shard, checkpoint);
+        return copyFiles(shard, checkpoint);
+    }
+
+    private Optional<String> takeControl(Checkpoint before, Map<ShardId, Checkpoint> taken) {
+        Optional<Checkpoint> joined =
+                ControlSnapshot.between(before, takeCheckpoint(ShardId.CONTROL), spec.clickShards());
+        if (joined.isEmpty()) {
+            return Optional.of("a period was sealed meanwhile");
+        }
+        taken.put(ShardId.CONTROL, joined.get());
+        return copyFiles(ShardId.CONTROL, joined.get());
+    }
+
+    private Optional<String> copyFiles(ShardId shard, Checkpoint checkpoint) {
+        return Objects.requireNonNull(shards.get(shard)).copy(checkpoint);
+    }
+
+    /** A checkpoint that holds all that the shard had stored before the call. */
+    private Checkpoint takeCheckpoint(ShardId shard) {
+        long minIndex = source.askForCheckpoint(shard);
+        List<Checkpoint> found = new ArrayList<>();
+        if (!source.await(
+                CHECKPOINT_LIMIT,
+                () -> found.addAll(checkpoint(shard, minIndex).stream().toList()))) {
+            throw new IllegalStateException("no replica of " + shard + " has saved its checkpoint");
+        }
+        return found.getFirst();
+    }
+
+    /** Any replica's checkpoint at or past the index. */
+    private Optional<Checkpoint> checkpoint(ShardId shard, long minIndex) {
+        return source.nodes(shard).stream()
+                .flatMap(node -> source.checkpoint(shard, node).stream())
+                .filter(checkpoint -> checkpoint.index() >= minIndex)
+                .findFirst();
+    }
+}

@@ -1,0 +1,41 @@
+package clickledger.cluster.backup;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** All that a backup knows of the running cluster and of time, so that the seeded simulation runs the same code. Its calls block. */
+public interface BackupSource {
+    ClusterSpec spec();
+
+    /** Those that serve the shard now. */
+    List<Integer> nodes(ShardId shard);
+
+    /** Nothing if the node has none, or doesn't answer. */
+    Optional<Checkpoint> checkpoint(ShardId shard, int node);
+
+    /** Has the shard's replicas take a checkpoint, and returns the index that it will have at least. */
+    long askForCheckpoint(ShardId shard);
+
+    /** Unchecked. The offset is a multiple of {@link clickledger.cluster.host.RemoteReplica#PIECE_BYTES}. */
+    byte[] piece(ShardId shard, int node, FileRef file, long offset) throws IOException;
+
+    /** Makes the click shards keep the batches that they deliver. It replaces any earlier hold. */
+    void hold(Duration time);
+
+    /** The sum of all forward leaps of the cluster time. */
+    long leaptMs();
+
+    /** Whether the condition came true in time. */
+    boolean await(Duration limit, BooleanSupplier condition);
+
+    /** Works on as many shards at once as the cluster should bear. The results come in the shards' order. */
+    <R> List<R> forEach(List<ShardId> shards, Function<ShardId, R> work);
+}

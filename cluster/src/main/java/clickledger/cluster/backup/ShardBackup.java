@@ -1,0 +1,123 @@
+package clickledger.cluster.backup;
+
+import clickledger.cluster.host.RemoteReplica;
+import clickledger.cluster.machine.Disk;
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.replica.Checkpoint;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the files that one shard's checkpoints need. It holds the names of one part at a time. For one thread at a time. */
+final class ShardBackup {
+    /** So that a file which was deleted from the folder comes back by itself: after at most 115 backups, at five years. */
+    private static final int OLD_PARTS_LOOKED_AT = 16;
+
+    private final BackupSource source;
+    private final BackedUpFiles files;
+    private final boolean recheck;
+
+    /** Files of checkpoints that are in the folder, with all that they name. */
+    private final Set<FileRef> whole = new HashSet<>();
+
+    private @Nullable String problem;
+    private long copiedFiles;
+    private long copiedBytes;
+
+    ShardBackup(BackupSource source, BackedUpFiles files, boolean recheck) {
+        this.source = source;
+        this.files = files;
+        this.recheck = recheck;
+    }
+
+    /** Takes a finished snapshot's word for its parts, but for a few whose turn it is. */
+    void buildOn(Checkpoint snapshot, long number) {
+        List<FileRef> parts =
+                snapshot.files().stream().filter(CheckpointPart::isPart).toList();
+        for (int i = OLD_PARTS_LOOKED_AT; i < parts.size(); i++) {
+            whole.add(parts.get((int) ((number * OLD_PARTS_LOOKED_AT + i) % parts.size())));
+        }
+    }
+
+    /** It goes on past a file that it can't get, and says why it could not get the first. */
+    Optional<String> copy(Checkpoint checkpoint) {
+        problem = null;
+        List<FileRef> wanted = checkpoint.files().stream()
+                .filter(file -> !whole.contains(file))
+                .toList();
+        if (wanted.isEmpty()) {
+            return Optional.empty();
+        }
+        try (Disk.Store store = files.openToAdd(checkpoint.files())) {
+            // The replicas may drop any of these soon, but never what a part names.
+            List<FileRef> present =
+                    wanted.stream().filter(file -> get(file, store)).toList();
+            for (FileRef listed : present) {
+                long lacking = namedBy(listed, store).stream()
+                        .filter(file -> !get(file, store))
+                        .count();
+                if (lacking == 0) {
+                    whole.add(listed);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Optional.ofNullable(problem);
+    }
+
+    long copiedFiles() {
+        return copiedFiles;
+    }
+
+    long copiedBytes() {
+        return copiedBytes;
+    }
+
+    private List<FileRef> namedBy(FileRef listed, FileStore store) throws IOException {
+        try {
+            return files.namedBy(listed);
+        } catch (DamagedFileException damage) {
+            if (!download(listed, store)) {
+                throw damage;
+            }
+            return files.namedBy(listed);
+        }
+    }
+
+    private boolean get(FileRef file, FileStore store) {
+        return files.has(file, recheck) || download(file, store);
+    }
+
+    private boolean download(FileRef file, FileStore store) {
+        String reason = "none is up";
+        for (int node : source.nodes(files.shard())) {
+            try {
+                files.add(store, file, out -> download(node, file, out));
+                copiedFiles++;
+                copiedBytes += file.sizeBytes();
+                return true;
+            } catch (IOException | DamagedFileException e) {
+                reason = String.valueOf(e.getMessage());
+            }
+        }
+        if (problem == null) {
+            problem = "no replica of " + files.shard() + " gives " + file.name() + ": " + reason;
+        }
+        return false;
+    }
+
+    private void download(int node, FileRef file, OutputStream out) throws IOException {
+        for (long offset = 0; offset < file.sizeBytes(); offset += RemoteReplica.PIECE_BYTES) {
+            out.write(source.piece(files.shard(), node, file, offset));
+        }
+    }
+}

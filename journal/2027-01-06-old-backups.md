@@ -1,0 +1,36 @@
+# A nightly backup after five years
+
+## The problem
+
+A backup copied only what was new, but looked at everything. For each shard it parsed every day's manifest three times, asked for the size
+of every file twice, listed the folder four times, and built a set of all names to prune it. With 1.8 million files a shard, that is
+work and memory that grow for ever.
+
+## Finding what is new
+
+| option | why not, or why |
+|---|---|
+| A folder for each day | 0.2.0's backups would need a second way to be read, or a migration of millions of files |
+| An index of the files in the folder | A second truth, which a crash or a hand can part from the first |
+| **Believe the newest snapshot** | Built. A snapshot appears only after all its files, so a day's manifest that it names stands for that day's files |
+
+That loses something: a file that someone deleted from the folder used to come back the next night. So each backup still looks at 16 old
+days, in turn. A cluster of under 17 days behaves as before, and five years have their turns in 115 nights.
+
+## Pruning without a list
+
+Before a checkpoint's files are copied, and before a snapshot is deleted, their names are noted in `to-prune/`. Pruning deletes the noted
+files that no remaining snapshot lists, and then the note. A power cut at any step leaves the note.
+
+My first version also pruned archive files. A file that one snapshot lists itself is named by a day's manifest in the next, so it had to read
+the manifests in which they differ. That was right only while a checkpoint names each file once, which nothing enforces, and a mistake would
+have deleted the backup's only copy of billed clicks. Archive files are needed for ever, so the second version never deletes one. It reads no
+manifest, and is shorter. The price is that an archive file which a wrong replica listed stays in the folder, as does what an interrupted
+last backup of 0.2.0 left.
+
+## In the simulation
+
+The old `RestoreTest` repeated the backup's steps by hand, so it tested the idea and not the command. `Backup` now sees the cluster through
+`BackupSource` and its folder through `Disk`, and the simulation runs it, its pruning and `Restore` as they ship. The backup is blocking
+code and the simulation has one thread, so each of its calls turns the scheduler until the answer is there. The shards are then copied
+one after another, and races between the command's four threads don't show.
