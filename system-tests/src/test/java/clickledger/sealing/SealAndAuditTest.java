@@ -13,6 +13,7 @@ import clickledger.client.Verdict;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
+import clickledger.recount.Hashing;
 import clickledger.server.node.Node;
 import clickledger.server.node.Replicas;
 import clickledger.support.Command;
@@ -32,13 +33,16 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Three real nodes whose ledgers miscount, in New York over the 25-hour day: the recount must mend the first period,
@@ -62,6 +66,9 @@ class SealAndAuditTest {
 
     @BeforeAll
     static void billTwoDaysAndExportThem() throws IOException {
+        if (KeptExports.restore(SealAndAuditTest.class, folder)) {
+            return;
+        }
         cluster = new EmbeddedCluster(
                 folder.resolve("cluster"),
                 NOON,
@@ -94,6 +101,7 @@ class SealAndAuditTest {
         for (String day : List.of(LONG_DAY, NEXT_DAY, EMPTY_DAY)) {
             clickledger("export", "--dir", folder.resolve("cluster"), "--period", day, "--out", folder.resolve(day))
                     .succeeded();
+            KeptExports.keep(SealAndAuditTest.class, folder.resolve(day));
         }
     }
 
@@ -105,9 +113,11 @@ class SealAndAuditTest {
     }
 
     @Test
+    @Tag(KeptExports.NEEDS_CLUSTER)
     void sealsTheRightTotalDespiteTheMiscounts() {
         JsonNode period = period(LONG_DAY);
         assertThat(figures(period, "clicks", "cost_micros")).isEqualTo(list(303, 303 * COST));
+        assertThat(period.get("seal_hash").asString()).isEqualTo(Hashing.of(folder.resolve(LONG_DAY + "/seal.json")));
         JsonNode recount = period.get("recount");
         long attempts = archived(LONG_DAY, "true");
         long invalid = archived(LONG_DAY, "click_id = 'old'");
@@ -118,6 +128,7 @@ class SealAndAuditTest {
     }
 
     @Test
+    @Tag(KeptExports.NEEDS_CLUSTER)
     void leavesATraceOfEachCorrection() {
         assertThat(client.list("/v1/advertisers/77/ledger", "entries")
                         .map(entry -> client.get("/v1/advertisers/77/ledger/"
@@ -140,6 +151,7 @@ class SealAndAuditTest {
     }
 
     @Test
+    @Tag(KeptExports.NEEDS_CLUSTER)
     void billsChangesAfterTheCutAsPriorPeriodLines() {
         JsonNode recount = period(NEXT_DAY).get("recount");
         long attempts = archived(NEXT_DAY, "click_id IN ('after-the-cut', 'next-day')") - 1;
@@ -148,6 +160,7 @@ class SealAndAuditTest {
     }
 
     @Test
+    @Tag(KeptExports.NEEDS_CLUSTER)
     void listsConflictsAndUnmatchedVerdicts() {
         assertThat(client.list("/v1/periods/" + LONG_DAY + "/conflicts?limit=1", "conflicts")
                         .map(conflict -> figures(conflict, "cost_micros", "click_cost_micros")))
@@ -168,7 +181,7 @@ class SealAndAuditTest {
                         folder.resolve(NEXT_DAY),
                         folder.resolve(EMPTY_DAY),
                         "--seal-hash",
-                        period(EMPTY_DAY).get("seal_hash").asString())
+                        Hashing.of(folder.resolve(EMPTY_DAY + "/seal.json")))
                 .succeeded();
         assertThat(verify.out()).contains(LONG_DAY + " verified", "303 clicks", "21 invoices, 4 adjustments");
         assertFails("seal.json of 2027-11-09 doesn't follow", folder.resolve(LONG_DAY), folder.resolve(EMPTY_DAY));
@@ -176,6 +189,7 @@ class SealAndAuditTest {
     }
 
     @Test
+    @Tag(KeptExports.NEEDS_CLUSTER)
     void exportsThatShareAFolderFetchEachFileOnce(@TempDir Path shared) throws IOException {
         long fetchedBytes = exportInto(shared, NEXT_DAY) + exportInto(shared, LONG_DAY);
         Map<Path, Long> sizes = new HashMap<>();
@@ -224,6 +238,10 @@ class SealAndAuditTest {
             2 | entries-     | UPDATE t SET window_start_ms = window_start_ms + 1     | starts on no minute
             2 | entries-     | UPDATE t SET voided_delta = nullif(voided_delta, 0)    | has a null in voided_delta
             2 | publishes-   | UPDATE t SET watermark_ms = watermark_ms + 1           | breaks the hash chain
+            2 | publishes-   | UPDATE t SET publish = publish + 1                     | has other entries than its publishes
+            2 | publishes-   | INSERT INTO t VALUES (9999999, 1, 1, 1, 'invented')    | doesn't lead to the chain head
+            2 | invoices-    | UPDATE t SET rounding_micros = rounding_micros + 1     | is rounded wrongly
+            2 | invoices-    | UPDATE t SET salt = 'short'                            | or a strange salt
             2 | invoices-    | UPDATE t SET cost_micros = cost_micros + 10000         | is not the sum of its lines
             2 | invoices-    | UPDATE t SET amount_due = amount_due + 1               | is rounded wrongly
             2 | invoices-    | UPDATE t SET number = number + 1                       | is numbered out of turn
@@ -246,6 +264,93 @@ class SealAndAuditTest {
                 (format == 1 ? forged.asFormat1() : forged)
                         .change(files, change)
                         .verify());
+    }
+
+    /** As a cluster that errs would have sealed it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            /clicks                        | 1   | differs from a fresh recount
+            /cost_micros                   | 1   | differs from a fresh recount
+            /recount/invalid               | 99  | differs from a fresh recount
+            /click_shards/0/cut_position   | 999 | but its cut is at 999
+            /ledger_shards/0/chain_head    | 0   | doesn't lead to the chain head
+            /ledger_shards/0/invoices      | 99  | doesn't add up to the totals
+            /ledger_shards/0/clicks        | 999 | doesn't add up to the totals
+            /ledger_shards/0/cost_micros   | 1   | doesn't add up to the totals
+            /cluster_id                    | 1   | has another series than its seal
+            /format                        | 3   | has format 3
+            /recount                       | 1   | is no seal
+            """)
+    void refusesASealThatItsFilesDoNotBearOut(String field, long value, String message, @TempDir Path temporary)
+            throws IOException {
+        JsonPointer pointer = JsonPointer.compile(field);
+        ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary)
+                .changeSeal(seal -> ((ObjectNode) seal.at(pointer.head()))
+                        .put(pointer.last().getMatchingProperty(), value));
+
+        assertFails(message, forged.verify());
+    }
+
+    /** A seal of format 1 has no root that would show these. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            0 | 0 | 1000000 | doesn't carry over the total of advertiser
+            0 | 1 | 0       | has a gap in its invoice numbers
+            1 | 1 | 0       | has a gap in its invoice numbers
+            """)
+    void refusesInvoicesThatDoNotFollowTheEarlierOnes(
+            int fromShard, int skippedNumbers, long addedMicros, String message, @TempDir Path temporary)
+            throws IOException {
+        ForgedExport forged = ForgedExport.copy(folder.resolve(fromShard == 0 ? NEXT_DAY : LONG_DAY), temporary)
+                .asFormat1();
+        long first = JsonMapper.shared()
+                .readTree(temporary.resolve("seal.json"))
+                .requiredAt("/ledger_shards/" + fromShard + "/first_invoice_number")
+                .asLong();
+        forged.change(
+                        "invoices-",
+                        "UPDATE t SET number = number + %d, earlier_cost_micros = earlier_cost_micros + %d WHERE number >= %d"
+                                .formatted(skippedNumbers, addedMicros, first))
+                .changeSeal(seal -> seal.get("ledger_shards")
+                        .valueStream()
+                        .skip(fromShard)
+                        .forEach(shard -> ((ObjectNode) shard)
+                                .put(
+                                        "first_invoice_number",
+                                        shard.get("first_invoice_number").asLong() + skippedNumbers)));
+
+        assertFails(message, fromShard == 0 ? forged.verify(folder.resolve(LONG_DAY)) : forged.verify());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "seal.json, seal.json is missing",
+        "empty/verdicts.parquet, empty/verdicts.parquet is missing",
+        "ledger-0/lines-00000.parquet, ledger-0/lines-*.parquet is missing"
+    })
+    void refusesAnExportThatNeitherHasNorListsAFile(String name, String message, @TempDir Path temporary)
+            throws IOException {
+        ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        Path list = temporary.resolve("SHA256SUMS");
+        Files.delete(temporary.resolve(name));
+        Files.write(
+                list,
+                Files.readAllLines(list).stream()
+                        .filter(line -> !line.endsWith(name))
+                        .toList());
+
+        assertFails(message, temporary);
+    }
+
+    @Test
+    void refusesTwoFilesForOneSegment(@TempDir Path temporary) throws IOException {
+        ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
+        Path file = forged.named("attempts-").getFirst();
+        Files.copy(file, file.resolveSibling(file.getFileName().toString().replace(".parquet", "0.parquet")));
+
+        assertFails(
+                "is not named like a file of the archive",
+                forged.resealArchive().verify());
     }
 
     @Test
@@ -330,6 +435,7 @@ class SealAndAuditTest {
 
     @ParameterizedTest
     @CsvSource({LONG_DAY, NEXT_DAY, EMPTY_DAY})
+    @Tag(KeptExports.NEEDS_CLUSTER)
     void theManualsSqlGivesTheSealedTotal(String day) throws IOException {
         assertThat(new ForgedExport(folder.resolve(day)).totalByTheManual())
                 .isEqualTo(figures(period(day), "clicks", "cost_micros"));

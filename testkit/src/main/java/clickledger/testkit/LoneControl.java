@@ -14,6 +14,7 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,18 @@ public class LoneControl extends LoneContext<MemoryFileStore> implements Shards 
 
     /** Drops all that is not in a fresh checkpoint, and leads again. */
     public void restart() {
+        startFrom(checkpoint());
+    }
+
+    public Checkpoint checkpoint() {
         ask(new SaveCheckpoint());
         loop.run(0);
+        return Objects.requireNonNull(saved);
+    }
+
+    public void startFrom(Checkpoint checkpoint) {
         loop = new ManualLoop();
-        replica = new ControlReplica(this, saved);
+        replica = new ControlReplica(this, checkpoint);
         replica.leadershipChanged(true);
     }
 

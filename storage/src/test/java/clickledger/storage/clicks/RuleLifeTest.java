@@ -7,19 +7,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.control.ControlSnapshot;
 import clickledger.core.explain.Search;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.Rule.State;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
 import clickledger.core.model.Attempt;
+import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
 import clickledger.testkit.LoneControl;
 import java.math.BigInteger;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -106,6 +110,63 @@ class RuleLifeTest {
 
         assertThat(shard.netClicks()).isEqualTo(3);
         assertThat(outcome(1).voidedClicks()).isEqualTo(5);
+    }
+
+    @Test
+    void aBurstAtTheLimitIsSparedThoughItSharesItsBucketWithOneOverIt() {
+        Map<Integer, Attempt> byBucket = new HashMap<>();
+        Attempt over = null;
+        Attempt atLimit = null;
+        for (long ad = 1; atLimit == null; ad++) {
+            over = new Attempt("over", 1, ad, START_MS, 5, null);
+            atLimit = byBucket.put(Search.Burst.of(over).bucket(), over);
+        }
+        shard.store(
+                over,
+                new Attempt("over too", 1, over.adId(), START_MS, 5, null),
+                new Attempt("at limit", 1, atLimit.adId(), START_MS, 5, null));
+
+        create(limited(1, 1));
+
+        assertThat(shard.netClicks()).isOne();
+    }
+
+    @Test
+    void aNewLeaderFinishesAPassOfSeveralStepsAndCountsEachClickOnce() {
+        click(1, START_MS, 5001);
+        refuse(StoreVerdicts.class, Refusal.Code.OVERLOADED);
+        create(limited(1, 10));
+        assertThat(outcome(1).voidedClicks()).isEqualTo(5000);
+
+        interception = _ -> null;
+        control.restart();
+        control.loop().run(2000);
+
+        assertThat(outcome(1).voidedClicks()).isEqualTo(5001);
+        assertThat(shard.netClicks()).isZero();
+    }
+
+    @Test
+    void aRestoredRuleDoesAgainWhatItDidDuringTheBackup() {
+        click(1, START_MS, 1);
+        create(of(1));
+        create(of(2));
+        Checkpoint earlier = control.checkpoint();
+        click(2, START_MS, 2);
+        click(3, START_MS, 4);
+        create(of(3));
+        control.lead(false);
+        control.ask(new RuleRequests.Retract(2, "ann"));
+        Checkpoint later = control.checkpoint();
+
+        control.startFrom(ControlSnapshot.between(earlier, later, 1).orElseThrow());
+        assertThat(list(4, 3))
+                .map(rule -> rule.outcome().state())
+                .containsExactly(State.APPLYING, State.RETRACTING, State.WATCHING);
+        control.loop().run(2000);
+
+        assertThat(list(4, 3)).map(rule -> rule.outcome().voidedClicks()).containsExactly(4L, 2L, 1L);
+        assertThat(shard.netClicks()).isEqualTo(2);
     }
 
     @Test
