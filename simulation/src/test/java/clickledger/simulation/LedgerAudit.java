@@ -43,11 +43,7 @@ final class LedgerAudit {
 
     /** With {@code miscounting}, the fast path was made to err, so only what follows the recount must be right. */
     void run(boolean miscounting) {
-        for (ShardId shard : inspector.world().spec().shards(ShardId.Kind.LEDGER)) {
-            for (LedgerEntry entry : agreedEntries(inspector.world().group(shard))) {
-                ledger.computeIfAbsent(windowOf(entry), _ -> new ArrayList<>()).add(entry);
-            }
-        }
+        readLedger();
         ledger.values().forEach(this::checkRevisions);
         checkWhatWasSeenIsKept();
         checkTotals(miscounting);
@@ -59,7 +55,17 @@ final class LedgerAudit {
         }
     }
 
-    /** Only leaders give entries, so each replica gets to lead. */
+    /** After a wrong value, which readers may have seen and later entries have corrected. */
+void runOnTotals() {
+readLedger();
+checkTotals(true);
+}
+
+private void readLedger() {
+for (ShardId shard : inspector.world().spec().shards(ShardId.Kind.LEDGER)) { for (LedgerEntry entry : agreedEntries(inspector.world().group(shard))) { ledger.computeIfAbsent(windowOf(entry), _ -> new ArrayList<>()).add(entry); } }
+}
+
+/** Only leaders give entries, so each replica gets to lead. */
     private List<LedgerEntry> agreedEntries(Group group) {
         List<LedgerEntry> agreed = null;
         for (Member member : group.members()) {

@@ -1,5 +1,7 @@
 package clickledger.simulation;
 
+import clickledger.core.model.Attempt;
+import java.util.stream.IntStream;
 import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 import static clickledger.testkit.CountingModel.DAY_MS;
 
@@ -131,7 +133,12 @@ final class Schedule {
         scheduler.runFor(100);
     }
 
-    private void sendAttempts(int count) {
+    /** One click on each of so many ads of the first advertiser, which is enough for roll-ups. */
+void clickAds(int count) {
+writers.sendAttempts(IntStream.rangeClosed(1, count).mapToObj(ad -> new Attempt("ad" + ad, 1, ad, time.nowMs(), ad, null)).toList());
+}
+
+private void sendAttempts(int count) {
         writers.sendAttempts(Stream.generate(() -> traffic.attempt(time.nowMs()))
                 .limit(count)
                 .toList());
@@ -161,7 +168,7 @@ final class Schedule {
         readers.readPeriods();
         List<Truth> truths = new ArchiveAudit(inspector, archive, writers).run(endMs);
         new LedgerAudit(inspector, readers, truths).run(miscounting);
-        new StoryAudit(inspector).run(truths, endMs);
+        new StoryAudit(inspector).run(truths, endMs, StoryAudit.STORIES_A_SHARD);
         new MendAudit(inspector).run();
         long adjustments = auditSeals(truths, endMs);
         int seals = lastPeriod - world.spec().firstPeriod() + 1;
@@ -169,7 +176,20 @@ final class Schedule {
                 scheduler.fingerprint(), writers.confirmed.size(), readers.counts.size(), seals, adjustments);
     }
 
-    private long auditSeals(List<Truth> truths, long endMs) {
+    /** Audits how everything stands at the end, whatever clients were told while a wrong value lived. */
+void auditEnd(long endMs) {
+List<Truth> truths = new ArchiveAudit(inspector, archive, writers).truths(endMs);
+auditSeals(truths, endMs);
+new LedgerAudit(inspector, readers, truths).runOnTotals();
+new StoryAudit(inspector).run(truths, endMs, Integer.MAX_VALUE);
+new RuleAudit(inspector).run(truths, endMs);
+for (int period = world.spec().firstPeriod(); period < world.spec().calendar().firstUncutPeriod(endMs); period++) {
+new ChainAudit(inspector).check(inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal());
+}
+new MendAudit(inspector).run();
+}
+
+private long auditSeals(List<Truth> truths, long endMs) {
         int lastPeriod = world.spec().calendar().firstUncutPeriod(endMs) - 1;
         SealAudit audit = new SealAudit(inspector, truths);
         long adjustments = 0;

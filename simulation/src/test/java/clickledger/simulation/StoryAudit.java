@@ -15,15 +15,15 @@ import java.util.List;
 
 /** Asks for the stories of each shard's oldest clicks within reach, which by now are mostly in the archive alone. */
 record StoryAudit(Inspector inspector) {
-    private static final int STORIES_A_SHARD = 4;
+    static final int STORIES_A_SHARD = 4;
 
-    void run(List<Truth> truths, long endMs) {
+    void run(List<Truth> truths, long endMs, int storiesAShard) {
         for (int shard = 0; shard < truths.size(); shard++) {
             List<Change> changes = truths.get(shard).changes();
             List<Change> clicks = changes.stream()
                     .filter(change -> change.kind() == Kind.ON_TIME || change.kind() == Kind.LATE)
                     .filter(change -> change.click().eventTimeMs() > endMs + Inspector.PATIENCE_MS - REACH_MS)
-                    .limit(STORIES_A_SHARD)
+                    .limit(storiesAShard)
                     .toList();
             for (Change clicked : clicks) {
                 check(ShardId.click(shard), clicked, changes);

@@ -13,7 +13,7 @@ public final class Interposer {
     public interface Behaviour extends BiFunction<Object, Function<Object, Object>, Object> {}
 
     /** Stands in for every method. {@code call} runs the real one. */
-    interface Advice {
+    public interface Advice {
         Object instead(String method, Object[] arguments, Supplier<Object> call);
     }
 
@@ -40,7 +40,7 @@ public final class Interposer {
         });
     }
 
-    static <T> T around(Class<T> type, T real, Advice advice) {
+    public static <T> T around(Class<T> type, T real, Advice advice) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     try {
