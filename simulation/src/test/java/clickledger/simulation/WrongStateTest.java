@@ -62,7 +62,8 @@ class WrongStateTest {
         world.scheduler().runFor(20_000);
         assertThat(trigger.victim()).as("the replica with the wrong value").isNotNull();
         schedule.auditEnd(endMs);
-        one.value().toldAs.ifPresent(kind -> assertThat(mendsOf(trigger.victim())).as("its mends").containsAnyOf(kind.label(), Derived.MEMORY.label()));
+        // The last two tell of a value that made its replica fail before any check had seen it.
+one.value().toldAs.ifPresent(kind -> assertThat(mendsOf(trigger.victim())).as("its mends").containsAnyOf(kind.label(), Derived.MEMORY.label(), Derived.CHECKPOINT.label()));
         return world.groups().stream().flatMap(group -> group.members().stream()).flatMap(member -> mendsOf(member).stream()).collect(Collectors.toCollection(TreeSet::new));
     }
 
