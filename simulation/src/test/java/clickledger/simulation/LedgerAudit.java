@@ -56,16 +56,20 @@ final class LedgerAudit {
     }
 
     /** After a wrong value, which readers may have seen and later entries have corrected. */
-void runOnTotals() {
-readLedger();
-checkTotals(true);
-}
+    void runOnTotals() {
+        readLedger();
+        checkTotals(true);
+    }
 
-private void readLedger() {
-for (ShardId shard : inspector.world().spec().shards(ShardId.Kind.LEDGER)) { for (LedgerEntry entry : agreedEntries(inspector.world().group(shard))) { ledger.computeIfAbsent(windowOf(entry), _ -> new ArrayList<>()).add(entry); } }
-}
+    private void readLedger() {
+        for (ShardId shard : inspector.world().spec().shards(ShardId.Kind.LEDGER)) {
+            for (LedgerEntry entry : agreedEntries(inspector.world().group(shard))) {
+                ledger.computeIfAbsent(windowOf(entry), _ -> new ArrayList<>()).add(entry);
+            }
+        }
+    }
 
-/** Only leaders give entries, so each replica gets to lead. */
+    /** Only leaders give entries, so each replica gets to lead. */
     private List<LedgerEntry> agreedEntries(Group group) {
         List<LedgerEntry> agreed = null;
         for (Member member : group.members()) {

@@ -1,11 +1,10 @@
 package clickledger.simulation;
 
-import clickledger.core.model.Attempt;
-import java.util.stream.IntStream;
 import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 import static clickledger.testkit.CountingModel.DAY_MS;
 
 import clickledger.core.ledger.CountReads.ReadStatus;
+import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One seed's cluster, traffic and faults, from its creation to its audit. */
@@ -134,11 +134,13 @@ final class Schedule {
     }
 
     /** One click on each of so many ads of the first advertiser, which is enough for roll-ups. */
-void clickAds(int count) {
-writers.sendAttempts(IntStream.rangeClosed(1, count).mapToObj(ad -> new Attempt("ad" + ad, 1, ad, time.nowMs(), ad, null)).toList());
-}
+    void clickAds(int count) {
+        writers.sendAttempts(IntStream.rangeClosed(1, count)
+                .mapToObj(ad -> new Attempt("ad" + ad, 1, ad, time.nowMs(), ad, null))
+                .toList());
+    }
 
-private void sendAttempts(int count) {
+    private void sendAttempts(int count) {
         writers.sendAttempts(Stream.generate(() -> traffic.attempt(time.nowMs()))
                 .limit(count)
                 .toList());
@@ -177,19 +179,22 @@ private void sendAttempts(int count) {
     }
 
     /** Audits how everything stands at the end, whatever clients were told while a wrong value lived. */
-void auditEnd(long endMs) {
-List<Truth> truths = new ArchiveAudit(inspector, archive, writers).truths(endMs);
-auditSeals(truths, endMs);
-new LedgerAudit(inspector, readers, truths).runOnTotals();
-new StoryAudit(inspector).run(truths, endMs, Integer.MAX_VALUE);
-new RuleAudit(inspector).run(truths, endMs);
-for (int period = world.spec().firstPeriod(); period < world.spec().calendar().firstUncutPeriod(endMs); period++) {
-new ChainAudit(inspector).check(inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal());
-}
-new MendAudit(inspector).run();
-}
+    void auditEnd(long endMs) {
+        List<Truth> truths = new ArchiveAudit(inspector, archive, writers).truths(endMs);
+        auditSeals(truths, endMs);
+        new LedgerAudit(inspector, readers, truths).runOnTotals();
+        new StoryAudit(inspector).run(truths, endMs, Integer.MAX_VALUE);
+        new RuleAudit(inspector).run(truths, endMs);
+        for (int period = world.spec().firstPeriod();
+                period < world.spec().calendar().firstUncutPeriod(endMs);
+                period++) {
+            new ChainAudit(inspector)
+                    .check(inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal());
+        }
+        new MendAudit(inspector).run();
+    }
 
-private long auditSeals(List<Truth> truths, long endMs) {
+    private long auditSeals(List<Truth> truths, long endMs) {
         int lastPeriod = world.spec().calendar().firstUncutPeriod(endMs) - 1;
         SealAudit audit = new SealAudit(inspector, truths);
         long adjustments = 0;

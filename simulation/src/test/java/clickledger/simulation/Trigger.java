@@ -4,9 +4,13 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.World;
 import java.util.SplittableRandom;
+
 /** Lets a {@link WrongValue} strike once: after it is armed, on the first leader or the first follower that gives it a chance. */
 final class Trigger {
-    enum Role { LEADER, FOLLOWER }
+    enum Role {
+        LEADER,
+        FOLLOWER
+    }
 
     final SplittableRandom random;
     private final Role role;
@@ -18,12 +22,18 @@ final class Trigger {
         random = new SplittableRandom(seed);
     }
 
-    void arm(World running) { world = running; }
+    void arm(World running) {
+        world = running;
+    }
 
     boolean fires(ReplicaContext context) {
-        if (world == null || victim != null) { return false; }
+        if (world == null || victim != null) {
+            return false;
+        }
         Member member = world.group(context.shard()).on(context.node());
-        if (!member.serving() || member.believesItLeads() != (role == Role.LEADER)) { return false; }
+        if (!member.serving() || member.believesItLeads() != (role == Role.LEADER)) {
+            return false;
+        }
         victim = member;
         member.node().noteMiscount();
         member.node().trace("gets a wrong value in " + context.shard());
@@ -31,7 +41,9 @@ final class Trigger {
     }
 
     /** Null until it has fired. */
-    Member victim() { return victim; }
+    Member victim() {
+        return victim;
+    }
 
     void restartVictim() {
         world.scheduler().after(0, () -> {

@@ -1,26 +1,29 @@
 package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Disk;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
-import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.ShardId;
-import java.util.function.UnaryOperator;
-import java.util.function.Predicate;
 import java.util.Arrays;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /** A replica that can't run from its checkpoint copies another's. If none has a sound one, it halts and says so. */
 class UnusableStateTest {
     private final Map<Integer, Integer> refusals = new HashMap<>();
     private ShardId shard;
     private Predicate<Integer> spoilsOn = _ -> false;
-    private UnaryOperator<Checkpoint> spoil = right -> new Checkpoint(right.index(), Arrays.copyOf(right.state(), right.state().length / 2), right.files());
+    private UnaryOperator<Checkpoint> spoil = right ->
+            new Checkpoint(right.index(), Arrays.copyOf(right.state(), right.state().length / 2), right.files());
 
     private final Schedule schedule = new Schedule(1, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
         if (checkpoint == null || !context.shard().equals(shard) || !spoilsOn.test(context.node())) {
@@ -46,7 +49,9 @@ class UnusableStateTest {
         Disk disk = world.group(shard).on(2).disk();
         long wrongIndex = disk.checkpoint().index();
         spoilsOn = node -> node == 2 && disk.checkpoint().index() == wrongIndex;
-        spoil = _ -> { throw new ArithmeticException("planted"); };
+        spoil = _ -> {
+            throw new ArithmeticException("planted");
+        };
         restart(world.node(2));
         assertMended("it kept failing with java.lang.ArithmeticException");
     }

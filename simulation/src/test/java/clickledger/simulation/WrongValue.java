@@ -1,38 +1,39 @@
 package clickledger.simulation;
 
-import clickledger.simulation.world.Interposer;
-import clickledger.storage.runs.WrongRollUps;
-import clickledger.storage.runs.PackedRunStore;
-import clickledger.storage.archive.ParquetArchive;
-import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ClickShard;
-import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Attempt;
-import clickledger.core.ledger.shard.LedgerLimits;
-import clickledger.core.ledger.shard.LedgerReplica;
-import clickledger.core.ledger.store.Statement;
-import clickledger.core.ledger.store.RunStore;
-import clickledger.core.ledger.store.Row;
-import clickledger.core.ledger.InvoiceReads;
-import clickledger.core.ledger.DeltaBatch;
-import clickledger.core.ledger.DeliverBatches;
-import clickledger.core.io.MemoryFileStore;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.replica.Shards;
+import clickledger.core.io.MemoryFileStore;
+import clickledger.core.ledger.DeliverBatches;
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.ledger.store.Row;
+import clickledger.core.ledger.store.RunStore;
+import clickledger.core.ledger.store.Statement;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
-import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Replica;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
-import java.util.function.BooleanSupplier;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId.Kind;
+import clickledger.core.replica.Shards;
+import clickledger.simulation.world.Interposer;
+import clickledger.storage.archive.ParquetArchive;
+import clickledger.storage.runs.PackedRunStore;
+import clickledger.storage.runs.WrongRollUps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import clickledger.core.replica.Derived;
-import clickledger.core.replica.ShardId.Kind;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+
 /** One wrong value in each kind of derived state. It gets there before any checksum is taken, as a bug's or a flipped bit's would. */
 enum WrongValue {
     /** A replica takes a click for a dearer one, in its segment and in its sums. */
@@ -53,12 +54,17 @@ enum WrongValue {
     LEDGER_CHECKPOINT(Kind.LEDGER),
     CONTROL_CHECKPOINT(Kind.CONTROL);
 
+    /** Only {@link Schedule#clickAds} reaches it. */
+    static final int ROLLED_UP_AD = 300;
+
     private final Kind shards;
 
     /** What the status calls it. Empty if that depends on the bit, which may also be one that nothing reads. */
     final Optional<Derived> toldAs;
 
-    WrongValue(Kind shards) { this(shards, null); }
+    WrongValue(Kind shards) {
+        this(shards, null);
+    }
 
     WrongValue(Kind shards, Derived toldAs) {
         this.shards = shards;
@@ -74,7 +80,9 @@ enum WrongValue {
         return new Replica.Factory() {
             @Override
             public Replica open(ReplicaContext context, Checkpoint checkpoint) {
-                return context.shard().kind() == shards ? faulty(real, context, trigger).open(faulty(context, trigger), checkpoint) : real.open(context, checkpoint);
+                return context.shard().kind() == shards
+                        ? faulty(real, context, trigger).open(faulty(context, trigger), checkpoint)
+                        : real.open(context, checkpoint);
             }
 
             @Override
@@ -88,15 +96,37 @@ enum WrongValue {
         BooleanSupplier fires = () -> trigger.fires(context);
         return switch (this) {
             case CLICK_IN_MEMORY -> withDearerClick(context.node(), fires);
-            case APPLIED_BATCH -> (own, checkpoint) -> Interposer.around(Replica.class, real.open(own, checkpoint), (method, arguments, call) -> {
-                if (method.equals("apply") && arguments[1] instanceof byte[] entry && fires.getAsBoolean()) {
-                    arguments[1] = trigger.flipBit(entry);
-                }
-                return call.get();
-            });
-            case LEDGER_ENTRY -> ledger((files, mends) -> wrapResult(RunStore.class, new PackedRunStore(files, mends), "pack", (RunStore.Packer packer) -> withDearerEntry(packer, fires)));
-            case ROLL_UP -> ledger((files, mends) -> WrongRollUps.store(files, mends, entry -> entry.adId == WrongStateTest.ROLLED_UP_AD && fires.getAsBoolean()));
-            case INVOICE_LINE -> ledger((files, mends) -> wrapResult(RunStore.class, new PackedRunStore(files, mends), "writeStatement", (Statement.Writer writer) -> Interposer.wrap(Statement.Writer.class, writer, "add", (row, add) -> row instanceof InvoiceReads.Line && fires.getAsBoolean() ? null : add.apply(row))));
+            case APPLIED_BATCH ->
+                (own, checkpoint) ->
+                        Interposer.around(Replica.class, real.open(own, checkpoint), (method, arguments, call) -> {
+                            if (method.equals("apply")
+                                    && arguments[1] instanceof byte[] entry
+                                    && fires.getAsBoolean()) {
+                                arguments[1] = trigger.flipBit(entry);
+                            }
+                            return call.get();
+                        });
+            case LEDGER_ENTRY ->
+                ledger((files, mends) -> wrapResult(
+                        RunStore.class,
+                        new PackedRunStore(files, mends),
+                        "pack",
+                        (RunStore.Packer packer) -> withDearerEntry(packer, fires)));
+            case ROLL_UP ->
+                ledger((files, mends) ->
+                        WrongRollUps.store(files, mends, entry -> entry.adId == ROLLED_UP_AD && fires.getAsBoolean()));
+            case INVOICE_LINE ->
+                ledger((files, mends) -> wrapResult(
+                        RunStore.class,
+                        new PackedRunStore(files, mends),
+                        "writeStatement",
+                        (Statement.Writer writer) -> Interposer.wrap(
+                                Statement.Writer.class,
+                                writer,
+                                "add",
+                                (row, add) -> row instanceof InvoiceReads.Line && fires.getAsBoolean()
+                                        ? null
+                                        : add.apply(row))));
             default -> real;
         };
     }
@@ -115,51 +145,100 @@ enum WrongValue {
         };
     }
 
-    private static Replica.Factory ledger(RunStore.Factory stores) { return LedgerReplica.factory(stores, LedgerLimits.TINY); }
+    private static Replica.Factory ledger(RunStore.Factory stores) {
+        return LedgerReplica.factory(stores, LedgerLimits.TINY);
+    }
 
     private static RunStore.Packer withDearerEntry(RunStore.Packer packer, BooleanSupplier fires) {
         return Interposer.wrap(RunStore.Packer.class, packer, "add", (entry, add) -> {
-            if (fires.getAsBoolean()) { ((Row) entry).costLow ^= 2; }
+            if (fires.getAsBoolean()) {
+                ((Row) entry).costLow ^= 2;
+            }
             return add.apply(entry);
         });
     }
 
     private static Replica.Factory withDearerClick(int node, BooleanSupplier fires) {
         ClickShard.Builder clicks = Product.clicks(node, new ParquetArchive());
-        IdIndex.Factory ids = wrapResult(IdIndex.Factory.class, clicks.ids(), "open", (IdIndex index) -> Interposer.wrap(IdIndex.class, index, "appendAttempts", (argument, append) -> {
-            List<Attempt> attempts = new ArrayList<>();
-            for (AttemptRows rows = (AttemptRows) argument; rows.next(); ) {
-                Attempt is = rows.toAttempt();
-                attempts.add(fires.getAsBoolean() ? new Attempt(is.clickId(), is.advertiserId(), is.adId(), is.eventTimeMs(), is.costMicros() ^ 2, is.source()) : is);
-            }
-            return append.apply(new AttemptRows(AttemptRows.pack(attempts)));
-        }));
+        IdIndex.Factory ids = wrapResult(
+                IdIndex.Factory.class,
+                clicks.ids(),
+                "open",
+                (IdIndex index) -> Interposer.wrap(IdIndex.class, index, "appendAttempts", (argument, append) -> {
+                    List<Attempt> attempts = new ArrayList<>();
+                    for (AttemptRows rows = (AttemptRows) argument; rows.next(); ) {
+                        Attempt is = rows.toAttempt();
+                        attempts.add(
+                                fires.getAsBoolean()
+                                        ? new Attempt(
+                                                is.clickId(),
+                                                is.advertiserId(),
+                                                is.adId(),
+                                                is.eventTimeMs(),
+                                                is.costMicros() ^ 2,
+                                                is.source())
+                                        : is);
+                    }
+                    return append.apply(new AttemptRows(AttemptRows.pack(attempts)));
+                }));
         return new ClickShard.Builder(ids, clicks.verdicts(), clicks.archive(), clicks.maxOutboxBytes());
     }
 
     private static ReplicaContext withWrongDelivery(ReplicaContext context, Trigger trigger) {
-        return wrapResult(ReplicaContext.class, context, "shards", (Shards shards) -> Interposer.around(Shards.class, shards, (method, arguments, call) -> {
-            if (method.equals("callLeader") && arguments[1] instanceof DeliverBatches(int source, List<DeltaBatch> batches)) {
-                arguments[1] = new DeliverBatches(source, batches.stream().map(batch -> batch.rows().length > 0 && trigger.fires(context) ? new DeltaBatch(batch.number(), batch.throughMs(), batch.endPosition(), trigger.flipBit(batch.rows())) : batch).toList());
-            }
-            return call.get();
-        }));
+        return wrapResult(
+                ReplicaContext.class,
+                context,
+                "shards",
+                (Shards shards) -> Interposer.around(Shards.class, shards, (method, arguments, call) -> {
+                    if (method.equals("callLeader")
+                            && arguments[1] instanceof DeliverBatches(int source, List<DeltaBatch> batches)) {
+                        arguments[1] = new DeliverBatches(
+                                source,
+                                batches.stream()
+                                        .map(batch -> batch.rows().length > 0 && trigger.fires(context)
+                                                ? new DeltaBatch(
+                                                        batch.number(),
+                                                        batch.throughMs(),
+                                                        batch.endPosition(),
+                                                        trigger.flipBit(batch.rows()))
+                                                : batch)
+                                        .toList());
+                    }
+                    return call.get();
+                }));
     }
 
     /** The node restarts from that checkpoint, or the next would replace it unread. */
     private static ReplicaContext withWrongCheckpoint(ReplicaContext context, Trigger trigger) {
         return Interposer.wrap(ReplicaContext.class, context, "save", (argument, save) -> {
-            if (!trigger.fires(context)) { return save.apply(argument); }
+            if (!trigger.fires(context)) {
+                return save.apply(argument);
+            }
             Checkpoint right = (Checkpoint) argument;
-            CompletableFuture<?> saved = (CompletableFuture<?>) save.apply(new Checkpoint(right.index(), trigger.flipBit(right.state()), right.files()));
-            return saved.whenComplete((_, failure) -> { if (failure == null) { trigger.restartVictim(); } });
+            CompletableFuture<?> saved = (CompletableFuture<?>)
+                    save.apply(new Checkpoint(right.index(), trigger.flipBit(right.state()), right.files()));
+            return saved.whenComplete((_, failure) -> {
+                if (failure == null) {
+                    trigger.restartVictim();
+                }
+            });
         });
     }
 
     private static ReplicaContext withWrongFile(ReplicaContext context, String names, Trigger trigger) {
-        return wrapResult(ReplicaContext.class, context, "files", (FileStore files) -> Interposer.around(FileStore.class, files, (method, arguments, call) ->
-            method.startsWith("create") && arguments[0] instanceof String name && name.matches(names) && trigger.fires(context)
-                ? flippingSink(files, name, trigger) : call.get()));
+        return wrapResult(
+                ReplicaContext.class,
+                context,
+                "files",
+                (FileStore files) -> Interposer.around(
+                        FileStore.class,
+                        files,
+                        (method, arguments, call) -> method.startsWith("create")
+                                        && arguments[0] instanceof String name
+                                        && name.matches(names)
+                                        && trigger.fires(context)
+                                ? flippingSink(files, name, trigger)
+                                : call.get()));
     }
 
     private static FileStore.Sink flippingSink(FileStore files, String name, Trigger trigger) {
@@ -167,7 +246,9 @@ enum WrongValue {
         FileStore.Sink drafted = draft.create(name);
         return new FileStore.Sink() {
             @Override
-            public void write(byte[] bytes, int offset, int length) { drafted.write(bytes, offset, length); }
+            public void write(byte[] bytes, int offset, int length) {
+                drafted.write(bytes, offset, length);
+            }
 
             @Override
             public FileRef finish() {

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,8 +75,15 @@ final class Recovery {
         distrustedUntilMs = loop.elapsedMs();
     }
 
-    /** Says whether it copied a checkpoint. Fails if it needs a copy that no node in reach can give; the caller tries again. */
-    CompletableFuture<Boolean> prepare(
+    /** What the replica starts from: its own checkpoint, with or without all its files, or another's. */
+    enum Outcome {
+        WHOLE,
+        LACKS_FILES,
+        COPIED
+    }
+
+    /** Fails if it needs a copy that no node in reach can give; the caller tries again. */
+    CompletableFuture<Outcome> prepare(
             RaftMember member, Replica.Factory factory, FileStore store, Pacer.Pace pace, Trust.Level trust) {
         Attempt attempt = new Attempt(member, factory, store, pace);
         return load().thenCompose(
@@ -83,7 +91,9 @@ final class Recovery {
                 .thenApply(_ -> {
                     present.clear();
                     copied.clear();
-                    return attempt.installed;
+                    return attempt.installed
+                            ? Outcome.COPIED
+                            : attempt.ownIsBroken ? Outcome.LACKS_FILES : Outcome.WHOLE;
                 });
     }
 
@@ -142,30 +152,35 @@ final class Recovery {
         /** It keeps the files that the other checkpoint names too, without reading them. */
         CompletableFuture<Done> replace(Trust.Level trust) {
             StoredCheckpoint own = folder.checkpoint();
-            long minIndex = Math.max(
-                    member.neededCheckpointIndex(), trust == Trust.Level.DOUBTED && own != null ? own.index() + 1 : -1);
-            return copier.newestCheckpoint(minIndex, this::decodes).thenCompose(offer -> {
-                if (offer.isEmpty()) {
-                    // The others may have none yet, or only older ones.
-                    Futures.mayBeRefused(services.shards().callLeader(shard, new SaveCheckpoint(), ASK_TIMEOUT_MS));
-                    return trust == Trust.Level.DOUBTED
-                            ? run(false)
-                            : CompletableFuture.failedFuture(
-                                    new IOException("no replica in reach has a checkpoint that it can use"));
-                }
-                ownIsBroken = true;
-                if (own == null) {
-                    return copyCheckpoint(1);
-                }
-                skipped = oldParts(own);
-                return walk(
-                                own.files(),
-                                file -> !suspects.contains(file.name()) && !CheckpointPart.isPart(file),
-                                _ -> CompletableFuture.completedFuture(false))
-                        // A part may be what can't be decoded.
-                        .handle((_, _) -> Done.DONE)
-                        .thenCompose(_ -> copyCheckpoint(1));
-            });
+            skipped = own == null ? Set.of() : oldParts(own);
+            return walk(
+                            own == null ? List.of() : own.files(),
+                            file -> !suspects.contains(file.name()) && !CheckpointPart.isPart(file),
+                            _ -> CompletableFuture.completedFuture(false))
+                    // A part may be what can't be decoded.
+                    .handle((_, _) -> ownIsBroken = !lost.isEmpty())
+                    .thenCompose(_ -> {
+                        if (trust == Trust.Level.NONE) {
+                            return copyOr(
+                                    -1,
+                                    () -> CompletableFuture.failedFuture(
+                                            new IOException("no replica in reach has a checkpoint that it can use")));
+                        }
+                        // A lost file explains the failures, and has cures of its own.
+                        return ownIsBroken ? run(false) : copyOr(own == null ? -1 : own.index() + 1, () -> run(false));
+                    });
+        }
+
+        private CompletableFuture<Done> copyOr(long minIndex, Supplier<CompletableFuture<Done>> otherwise) {
+            return copier.newestCheckpoint(Math.max(minIndex, member.neededCheckpointIndex()), this::decodes)
+                    .thenCompose(offer -> {
+                        if (offer.isPresent()) {
+                            return copyCheckpoint(1);
+                        }
+                        // The others may have none yet, or only older ones.
+                        Futures.mayBeRefused(services.shards().callLeader(shard, new SaveCheckpoint(), ASK_TIMEOUT_MS));
+                        return otherwise.get();
+                    });
         }
 
         private boolean decodes(StoredCheckpoint offered) {

@@ -5,10 +5,10 @@ import clickledger.core.replica.Derived;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +42,7 @@ final class Trust {
     private volatile HostReport.@Nullable Halt halt;
     private long disownedAtMs;
     private int failuresInARow;
-    private String lastFailure = "";
+    private @Nullable Throwable lastFailure;
     private boolean failureIsUntold;
 
     Trust(HostServices services, ShardId shard) {
@@ -87,46 +87,53 @@ final class Trust {
         }
     }
 
-    /** Trouble with the disk, the memory or the other nodes says nothing about the state. */
+    /** Trouble with the disk, the memory or the other nodes says nothing about the state. One file that stays damaged does. */
     void runFailed(Throwable cause, long ranMs) {
-        boolean ofState = cause instanceof RuntimeException
-                && !(cause instanceof UncheckedIOException
-                        || cause instanceof DamagedFileException
-                        || cause instanceof Refusal
-                        || cause instanceof CancellationException
-                        || cause.getCause() instanceof IOException
-                        || cause.getCause() instanceof Error);
-        if (ofState) {
-            failuresInARow = ranMs < STEADY_MS ? failuresInARow + 1 : 1;
-            lastFailure = cause.toString();
-            failureIsUntold = true;
-        } else {
-            failuresInARow = 0;
-        }
+        Throwable before = lastFailure;
+        lastFailure = isOfState(cause) ? cause : null;
+        boolean again = cause instanceof DamagedFileException damage
+                ? before instanceof DamagedFileException earlier
+                        && earlier.file().equals(damage.file())
+                : before != null;
+        failuresInARow = lastFailure == null ? 0 : again && ranMs < STEADY_MS ? failuresInARow + 1 : 1;
+        failureIsUntold = lastFailure != null;
     }
 
-    /** The folder is ready for a start, with another replica's checkpoint or its own. */
-    void prepared(boolean copied) {
-        if (!copied) {
-            return;
-        }
-        Ending.Disowned wrong = level() == Level.DOUBTED
-                ? new Ending.Disowned(Derived.CHECKPOINT, "it kept failing with " + lastFailure)
-                : disowned;
-        if (wrong != null) {
-            services.mends().add(shard, wrong.kind(), wrong.reason() + ", so it copied another replica's state");
+    void prepared(Recovery.Outcome outcome) {
+        if (outcome == Recovery.Outcome.LACKS_FILES) {
             failureIsUntold = false;
+        } else if (outcome == Recovery.Outcome.COPIED) {
+            Ending.Disowned wrong = level() == Level.DOUBTED
+                    ? new Ending.Disowned(Derived.CHECKPOINT, "it kept failing with " + lastFailure)
+                    : disowned;
+            if (wrong != null) {
+                services.mends().add(shard, wrong.kind(), wrong.reason() + ", so it copied another replica's state");
+                failureIsUntold = false;
+            }
+            failuresInARow = 0;
+            disowned = null;
+            halt = null;
         }
-        failuresInARow = 0;
-        disowned = null;
-        halt = null;
     }
 
     /** Only now is it known that the replay got past what had failed. */
     void caughtUp() {
-        if (failureIsUntold) {
+        if (failureIsUntold && lastFailure instanceof DamagedFileException damage) {
+            services.incidents().repaired();
+            services.mends()
+                    .add(shard, Derived.DAMAGED_FILE, damage.getMessage() + ", so it started again with a sound one");
+        } else if (failureIsUntold) {
             services.mends().add(shard, Derived.MEMORY, "it failed with " + lastFailure + ", so it replayed its log");
-            failureIsUntold = false;
         }
+        failureIsUntold = false;
+    }
+
+    private static boolean isOfState(Throwable failure) {
+        return failure instanceof DamagedFileException
+                || Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                        .noneMatch(cause -> cause instanceof IOException
+                                || cause instanceof Error
+                                || cause instanceof Refusal
+                                || cause instanceof CancellationException);
     }
 }

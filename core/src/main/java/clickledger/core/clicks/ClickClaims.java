@@ -2,10 +2,13 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.ClickShardStatus.Counters;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FormatException;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Claim;
 import clickledger.core.replica.Derived;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -20,6 +23,11 @@ final class ClickClaims {
 
     static List<Claim> of(Checkpoint checkpoint) {
         SavedShard saved = SavedShard.decode(checkpoint.state());
+        Set<FileRef> listed = new HashSet<>(checkpoint.files());
+        if (!listed.containsAll(saved.archive().files())
+                || !listed.containsAll(saved.outbox().files())) {
+            throw new FormatException("its state names other files than it lists");
+        }
         ClickMachine.State machine = saved.machine();
         Counters counted = machine.counters();
         // How many rows the batches had follows from their tuning, which a release may change.

@@ -20,12 +20,13 @@ public record CheckpointPart(int version, byte[] state, List<FileRef> files) {
         }
         try (CheckedFile.Writer writer = new CheckedFile.Writer(store, name)) {
             writer.write(Wire.pack(new CheckpointPart(VERSION, state, files)));
-FileRef written = writer.finish();
-// Copies and backups follow a part to its files, sooner than the replicas have compared it.
-if (!read(store, written).files().equals(files)) {
-throw new IllegalStateException(name + " was written with other files than it should name");
-}
-return written; }
+            FileRef written = writer.finish();
+            // Copies and backups follow a part to its files, sooner than the replicas have compared it.
+            if (!read(store, written).files().equals(files)) {
+                throw new IllegalStateException(name + " was written with other files than it should name");
+            }
+            return written;
+        }
     }
 
     public static CheckpointPart read(FileStore store, FileRef file) {

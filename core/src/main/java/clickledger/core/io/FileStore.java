@@ -1,9 +1,9 @@
 package clickledger.core.io;
 
-import java.util.zip.CRC32C;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 
 /**
  * One replica's flat folder of immutable files. Safe for any thread. I/O errors are {@link
@@ -51,18 +51,18 @@ public interface FileStore {
     void read(String name, long position, byte[] into, int offset, int length);
 
     /** Whether the file has that checksum. It reads it through, and fails as {@link #read} does. */
-default boolean holds(FileRef file) {
-CRC32C crc = new CRC32C();
-byte[] piece = new byte[(int) Math.min(file.sizeBytes(), 256 << 10)];
-for (long at = 0; at < file.sizeBytes(); at += piece.length) {
-int length = (int) Math.min(piece.length, file.sizeBytes() - at);
-read(file.name(), at, piece, 0, length);
-crc.update(piece, 0, length);
-}
-return (int) crc.getValue() == file.crc32c();
-}
+    default boolean holds(FileRef file) {
+        CRC32C crc = new CRC32C();
+        byte[] piece = new byte[(int) Math.min(file.sizeBytes(), 256 << 10)];
+        for (long at = 0; at < file.sizeBytes(); at += piece.length) {
+            int length = (int) Math.min(piece.length, file.sizeBytes() - at);
+            read(file.name(), at, piece, 0, length);
+            crc.update(piece, 0, length);
+        }
+        return (int) crc.getValue() == file.crc32c();
+    }
 
-/** The names of the finished files, sorted. An old click shard has millions. */
+    /** The names of the finished files, sorted. An old click shard has millions. */
     List<String> list();
 
     /** Those that pass a test, which takes no memory for the others. It still reads the whole folder. */

@@ -20,11 +20,14 @@ import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.ledger.store.Statement.Account;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Refusal;
 import java.lang.reflect.Proxy;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,7 +43,7 @@ class WrongOutputTest {
     private static final int ADS = 600;
     private static final int WRONG_AD = 555;
 
-    private final TestShard shard = new TestShard(TestShard.spec("UTC", NOON_MS, 1, true), LedgerLimits.TINY);
+    private TestShard shard = new TestShard(TestShard.spec("UTC", NOON_MS, 1, true), LedgerLimits.TINY);
     private int faultsLeft;
     private long batches;
 
@@ -105,6 +108,40 @@ class WrongOutputTest {
         }
     }
 
+    /** Only a ranking of over 20,000 rows is kept for later ones to start from. */
+    @Test
+    void aRankingThatCountsAnAdTwiceIsMadeAgain() {
+        shard = new TestShard(shard.spec(), LedgerLimits.DEFAULT);
+        shard.stores = (files, mends) -> withResults(
+                RunStore.class,
+                new PackedRunStore(files, mends),
+                packer ->
+                        withResults(RunStore.Packer.class, (RunStore.Packer) packer, run -> countingTwice((Run) run)));
+        shard.restart();
+        faultsLeft = 1;
+        for (long publish = 1; publish <= 2; publish++) {
+            sendClicks(NOON_MS + publish, 30_000);
+            CountReads.TopAds top = shard.call(new CountReads.ReadTopAds(17, TimeRange.ALL, null, Page.first(1)));
+            assertThat(top.ads().getFirst().total().clicks()).isEqualTo(publish);
+        }
+        assertThat(shard.mends()).containsExactly(Derived.RANKING);
+    }
+
+    @Test
+    void rowsThatNoClickCanHaveMadeAreLeftOut() {
+        byte[] rows = Delta.pack(List.of(
+                new Delta(17, 1, MINUTE, DAY, DeltaRows.ON_TIME, 1, 5000),
+                new Delta(17, 0, MINUTE, DAY, DeltaRows.ON_TIME, 1, 5000),
+                new Delta(17, 2, MINUTE, DAY + 2, DeltaRows.ON_TIME, 1, 5000),
+                new Delta(17, 3, MINUTE, DAY, DeltaRows.ON_TIME, 1, -5000),
+                new Delta(-17, 4, MINUTE, DAY, DeltaRows.ON_TIME, 1, 5000),
+                new Delta(17, 5, MINUTE, DAY, DeltaRows.ON_TIME, 1, 5000)));
+        shard.deliver(0, new DeltaBatch(1, NOON_MS + 1, 1, Arrays.copyOf(rows, rows.length - 1)));
+        shard.loop().run(0);
+        assertThat(dashboardClicks()).isEqualTo(1);
+        assertThat(shard.mends()).containsExactly(Derived.BATCH);
+    }
+
     @Test
     void aMergeThatChangesAnEntryIsRefused() {
         RunStore sound = new PackedRunStore(new MemoryFileStore(), shard);
@@ -135,14 +172,10 @@ class WrongOutputTest {
 
     /** While there are faults left, the writer gets what {@code fault} makes of a line or an account, or nothing for null. */
     private void plantInStatements(UnaryOperator<Object> fault) {
-        shard.stores = (files, mends) -> {
-            RunStore real = new PackedRunStore(files, mends);
-            return (RunStore) Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {RunStore.class}, (_, method, arguments) -> {
-                        Object result = method.invoke(real, arguments);
-                        return result instanceof Statement.Writer writer ? faulty(writer, fault) : result;
-                    });
-        };
+        shard.stores = (files, mends) -> withResults(
+                RunStore.class,
+                new PackedRunStore(files, mends),
+                result -> result instanceof Statement.Writer writer ? faulty(writer, fault) : result);
         shard.restart();
     }
 
@@ -158,8 +191,36 @@ class WrongOutputTest {
                 });
     }
 
+    @SuppressWarnings("unchecked") // The third argument of a sum takes rows.
+    private Run countingTwice(Run run) {
+        return (Run) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Run.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("sum") && arguments[1] == Run.Grouping.BY_AD) {
+                        Consumer<Row> into = (Consumer<Row>) arguments[2];
+                        arguments[2] = into.andThen(row -> {
+                            if (row.adId == WRONG_AD && faultsLeft-- > 0) {
+                                into.accept(row);
+                            }
+                        });
+                    }
+                    return method.invoke(run, arguments);
+                });
+    }
+
+    private <T> T withResults(Class<T> type, T real, UnaryOperator<Object> change) {
+        return type.cast(
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    Object result = method.invoke(real, arguments);
+                    return result == null ? null : change.apply(result);
+                }));
+    }
+
     private void sendClicks(long throughMs) {
-        List<Delta> clicks = IntStream.rangeClosed(1, ADS)
+        sendClicks(throughMs, ADS);
+    }
+
+    private void sendClicks(long throughMs, int ads) {
+        List<Delta> clicks = IntStream.rangeClosed(1, ads)
                 .mapToObj(ad -> new Delta(17, ad, MINUTE, DAY, DeltaRows.ON_TIME, 1, 5000))
                 .toList();
         shard.deliver(0, new DeltaBatch(++batches, throughMs, batches, Delta.pack(clicks)));

@@ -39,8 +39,8 @@ final class LocalCopies implements ArchivedRows {
     private final NavigableSet<Long> missing = new TreeSet<>();
     private final Map<Long, Set<String>> looseFiles = new HashMap<>();
 
-/** The loose files whose bytes are known. A bit that flips after the hash is taken leaves other bytes under the right name. */
-private final Map<String, FileRef> arrivals = new HashMap<>();
+    /** The loose files whose bytes are known. A bit that flips after the hash is taken leaves other bytes under the right name. */
+    private final Map<String, FileRef> arrivals = new HashMap<>();
 
     private final Map<Long, CompletableFuture<ArchivedSegment>> writing = new HashMap<>();
     private final Map<ArchivedSegment, CompletableFuture<Done>> copying = new HashMap<>();
@@ -57,9 +57,9 @@ private final Map<String, FileRef> arrivals = new HashMap<>();
             found(ArchiveNames.segmentOf(name).orElseThrow(), name);
         }
         for (ArchivedSegment checkpointed : catalog.recent()) {
-checkpointed.files().forEach(file -> arrivals.put(file.ref().name(), file.ref()));
-settle(checkpointed);
-}
+            checkpointed.files().forEach(file -> arrivals.put(file.ref().name(), file.ref()));
+            settle(checkpointed);
+        }
     }
 
     /** Decides whether a listed segment is held, and deletes the files that lost to the listed ones. */
@@ -68,9 +68,9 @@ settle(checkpointed);
         List<String> wanted = names(listed);
         Set<String> present = loose(number);
         List<FileRef> files = listed.files().stream().map(ArchiveFile::ref).toList();
-boolean sameBytes = files.stream().allMatch(file -> file.equals(arrivals.get(file.name())));
-if (holdsListed(number) || (present.containsAll(wanted) && sameBytes)) {
-present.forEach(arrivals::remove);
+        boolean sameBytes = files.stream().allMatch(file -> file.equals(arrivals.get(file.name())));
+        if (holdsListed(number) || (present.containsAll(wanted) && sameBytes)) {
+            present.forEach(arrivals::remove);
             held.put(number, listed);
             written.remove(number);
             missing.remove(number);
@@ -81,15 +81,20 @@ present.forEach(arrivals::remove);
                 context.loop().execute(() -> waiter.complete(listed));
             }
         } else if (missing.add(number)) {
-files.stream().filter(file -> present.contains(file.name()) && !arrivals.containsKey(file.name())).forEach(file -> readThrough(number, file));
-} }
+            files.stream()
+                    .filter(file -> present.contains(file.name()) && !arrivals.containsKey(file.name()))
+                    .forEach(file -> readThrough(number, file));
+        }
+    }
 
-/** For a file from before a restart, which may be the very one that this replica restarted for. */
-private void readThrough(long number, FileRef file) {
-context.loop().whenDone(context.loop().background(() -> context.files().holds(file)), (sound, failure) -> {
-if (failure == null && sound && !holdsListed(number)) { arrived(number, file); }
-});
-}
+    /** For a file from before a restart, which may be the very one that this replica restarted for. */
+    private void readThrough(long number, FileRef file) {
+        context.loop().whenDone(context.loop().background(() -> context.files().holds(file)), (sound, failure) -> {
+            if (failure == null && sound && !holdsListed(number)) {
+                arrived(number, file);
+            }
+        });
+    }
 
     /** Completes once a rolled segment that is in no closed day is listed, and its listed files are here. */
     CompletableFuture<ArchivedSegment> whenHeld(long number) {
@@ -200,8 +205,10 @@ if (failure == null && sound && !holdsListed(number)) { arrived(number, file); }
 
     private void arrived(long number, FileRef file) {
         found(number, file.name());
-if (!holdsListed(number)) { arrivals.put(file.name(), file); }
-ArchivedSegment listed = catalog.listed(number);
+        if (!holdsListed(number)) {
+            arrivals.put(file.name(), file);
+        }
+        ArchivedSegment listed = catalog.listed(number);
         if (listed != null) {
             settle(listed);
         }
