@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -64,6 +65,8 @@ public final class PeriodRecount implements AutoCloseable {
     private final SortedMap<Integer, Totals> partitions = new TreeMap<>();
     private Totals priorPeriods = Totals.ZERO;
     private Counts counts = Counts.ZERO;
+    private long duplicatesDigest;
+    private long voidsDigest;
     private long throughMs;
     private boolean unfinished;
 
@@ -91,7 +94,7 @@ public final class PeriodRecount implements AutoCloseable {
         this.archive = new ProvenArchive(shard, locate);
         this.limits = limits;
         this.scratch = new Scratch(scratchParent);
-        this.corrections = new SavedRows(scratch.resolve("corrections"), "corrections", 16);
+        this.corrections = new SavedRows(scratch.resolve("corrections"), "corrections", 20);
         this.findings = new SavedRows(scratch.resolve("findings"), "(FROM findings ORDER BY position)", 64);
         this.carried = Stream.of(Kind.values())
                 .map(kind -> new CarriedRows(kind, scratch))
@@ -121,6 +124,7 @@ public final class PeriodRecount implements AutoCloseable {
                 counts = counts.plus(found);
                 defineChanges(database, List.of(), "corrections");
                 addChanges(database);
+                addDigests(database);
                 corrections.add(database, room().spillBytes());
                 findings.add(database, room().spillBytes());
                 if (oldRows instanceof OldRows.Indexed) {
@@ -148,6 +152,25 @@ public final class PeriodRecount implements AutoCloseable {
 
     public Counts counts() {
         return counts;
+    }
+
+    /** Stands for the set of the duplicates' positions. */
+    public long duplicatesDigest() {
+        return duplicatesDigest;
+    }
+
+    /** Stands for which voids took effect or were withdrawn, on which clicks, and which of those changed by it. */
+    public long voidsDigest() {
+        return voidsDigest;
+    }
+
+    /** The positions of the first duplicates from one on, rising. */
+    public long[] duplicates(long fromPosition, int limit) {
+        LongStream.Builder found = LongStream.builder();
+        String first = "SELECT duplicate_position FROM changes WHERE duplicate_position >= " + fromPosition
+                + " ORDER BY 1 LIMIT " + limit;
+        withChanges(database -> database.query(first, row -> found.add(row.getLong(1))));
+        return found.build().sorted().limit(limit).toArray();
     }
 
     /** Writes the old rows that it has looked up, for {@link OldRows.Carried}. Call it at the end. */
@@ -327,6 +350,18 @@ public final class PeriodRecount implements AutoCloseable {
             }
             counts = counts.plus(new Counts(row.getLong("invalid"), 0, 0, 0));
         });
+    }
+
+    private void addDigests(Database database) {
+        duplicatesDigest +=
+                database.number("SELECT coalesce(sum(row_weight(duplicate_position, 0)), 0)::BIGINT FROM corrections");
+        voidsDigest += database.number("SELECT coalesce(sum(weight), 0)::BIGINT FROM matches");
+        totals(
+                database,
+                "voided",
+                "voided <> 0",
+                "",
+                row -> voidsDigest += Totals.read(row, 2).digest());
     }
 
     private Limits room() {

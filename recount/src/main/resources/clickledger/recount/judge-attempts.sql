@@ -27,7 +27,7 @@ CREATE OR REPLACE VIEW tries AS
     FROM (SELECT *, stamp_ms // day_ms() AS day FROM attempt_history WHERE ${in_range}) JOIN day_clicks USING (click_id, day);
 
 INSERT INTO corrections
-SELECT advertiser_id, ad_id, event_time_ms, -1, 0, -cost_micros
+SELECT advertiser_id, ad_id, event_time_ms, -1, 0, -cost_micros, position
 FROM tries
 WHERE NOT is_click AND is_billed(stamp_ms, event_time_ms);
 

@@ -80,7 +80,13 @@ turned AS (
         - bool_or(void_from_ms < before_ms AND void_to_ms >= before_ms)::INTEGER AS voided
     FROM stands
     GROUP BY ALL)
-SELECT advertiser_id, ad_id, event_time_ms, -voided, voided, -voided * cost_micros FROM turned WHERE voided <> 0;
+SELECT advertiser_id, ad_id, event_time_ms, -voided, voided, -voided * cost_micros, NULL FROM turned WHERE voided <> 0;
+
+INSERT INTO matches
+SELECT sum(row_weight(v.position, c.event_time_ms) * (
+    is_billed(v.void_from_ms, c.event_time_ms)::INTEGER - coalesce(is_billed(v.retracted_ms, c.event_time_ms), false)::INTEGER))
+FROM voids v JOIN clicks c ON c.position = v.click_position
+WHERE coalesce(v.retracted_ms >= v.void_from_ms, true);
 
 -- Verdicts whose day of waiting ended in vain, within both the slice and the period.
 INSERT INTO findings BY NAME

@@ -31,9 +31,16 @@ CREATE MACRO window_mix(advertiser_id, ad_id, event_time_ms) AS
     % 2147483647;
 CREATE MACRO window_weight(mix) AS (xor(mix, mix >> 13) * mix % 2147483647) | 1;
 
+-- The weight of a row in the digests with which a click shard compares its own decisions.
+CREATE MACRO row_weight(place, event_time_ms) AS window_weight(window_mix(place, event_time_ms, 0));
+
 -- What takes "every valid attempt is a click that stays" to the truth: duplicates, voids and reinstatements.
 CREATE TABLE corrections (
-    advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, clicks BIGINT, voided BIGINT, cost_micros BIGINT);
+    advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, clicks BIGINT, voided BIGINT, cost_micros BIGINT,
+    duplicate_position BIGINT);
+
+-- Sums of row_weight, for the voids that take effect less those that are withdrawn from a click.
+CREATE TABLE matches (weight BIGINT);
 
 -- Conflicts, and unmatched verdicts, which have a verdict id.
 CREATE TABLE findings (

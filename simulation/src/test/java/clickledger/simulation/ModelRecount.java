@@ -12,6 +12,7 @@ import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.ledger.WindowDigest;
 import clickledger.core.ledger.WindowKey;
+import clickledger.core.mending.Judged;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.Done;
@@ -24,6 +25,7 @@ import clickledger.simulation.world.Disk;
 import clickledger.simulation.world.World;
 import clickledger.testkit.CountingModel;
 import clickledger.testkit.CountingModel.Change;
+import clickledger.testkit.ModelDigests;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,13 +39,14 @@ import java.util.function.Function;
  * and leaves the counts that a seal only reports at zero.
  */
 final class ModelRecount implements World.NodeService {
-    private record Billed(List<Change> changes, Seal.ArchiveCut cut) {
+    private record Billed(List<Change> changes, ModelDigests digests, Seal.ArchiveCut cut) {
         Billed within(Sealing.Scope scope) {
             return new Billed(
                     changes.stream()
                             .filter(change -> scope.partitions().contains(partitionOf(change))
                                     && scope.buckets().contains(bucketOf(change, scope.bits())))
                             .toList(),
+                    digests,
                     cut);
         }
     }
@@ -70,6 +73,13 @@ final class ModelRecount implements World.NodeService {
                 billed(node, shard, sum.period()).thenApply(billed -> buckets(billed.within(sum.scope()), sum.bits()));
             case Recounting.RecountWindows(ShardId shard, Sealing.SumWindows sum) ->
                 billed(node, shard, sum.period()).thenApply(billed -> windows(billed.within(sum.scope()), sum));
+            case Judged.ListDuplicates(ShardId shard, int period, long from, int limit) ->
+                billed(node, shard, period)
+                        .thenApply(billed -> new Judged.Duplicates(billed.digests()
+                                .duplicates()
+                                .filter(position -> position >= from)
+                                .limit(limit)
+                                .toArray()));
             default -> throw new IllegalArgumentException("the simulation has no service for " + request);
         };
     }
@@ -96,10 +106,13 @@ final class ModelRecount implements World.NodeService {
         List<Change> changes = Truth.of(calendar, rows).changes().stream()
                 .filter(change -> change.billingPeriod() == period)
                 .toList();
+        ModelDigests digests = new ModelDigests(calendar, period);
+        rows.forEach(row -> digests.add(row.item(), row.stampMs()));
         return new Billed(
                 changes,
+                digests,
                 new Seal.ArchiveCut(
-                        rows.size(), files.size(), "0".repeat(64), List.of(), List.of(), 0L, 0L, List.of()));
+                        rows.size(), files.size(), "0".repeat(64), List.of(), List.of(), 0L, 0L, List.of(), digests.judged()));
     }
 
     private Recounting.Result result(Billed billed, int period) {

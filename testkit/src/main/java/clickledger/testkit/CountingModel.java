@@ -35,6 +35,9 @@ public final class CountingModel {
     /** A click, a click turning void, or a void click being reinstated. */
     public record Change(Attempt click, Kind kind, long stampMs, long windowStartMs, int billingPeriod) {}
 
+    /** A void taking effect on a click, or being withdrawn from it. {@code row} counts what was added, from 0. */
+    public record Match(long row, Attempt click, boolean stands, int billingPeriod) {}
+
     /** A valid attempt, and the click that it is or repeats. */
     private record SeenAttempt(Attempt attempt, long stampMs, Attempt click) {}
 
@@ -42,13 +45,15 @@ public final class CountingModel {
     private static final class SeenVerdict {
         final Verdict verdict;
         final long stampMs;
+        final long row;
         boolean duplicate;
         boolean retracted;
 
         @Nullable
         Attempt click;
 
-        SeenVerdict(Verdict verdict, long stampMs) {
+        SeenVerdict(Verdict verdict, long stampMs, long row) {
+            this.row = row;
             this.verdict = verdict;
             this.stampMs = stampMs;
         }
@@ -75,12 +80,15 @@ public final class CountingModel {
     private final Map<String, List<SeenAttempt>> attempts = new HashMap<>();
     private final Map<String, List<SeenVerdict>> verdicts = new HashMap<>();
     private final List<Change> changes = new ArrayList<>();
+    private final List<Match> matches = new ArrayList<>();
+    private long rows;
 
     public CountingModel(BillingCalendar calendar) {
         this.calendar = calendar;
     }
 
     public ItemStatus add(Attempt attempt, long stampMs) {
+        rows++;
         if (stampMs - attempt.eventTimeMs() > DAY_MS) {
             return ItemStatus.TOO_OLD;
         }
@@ -106,7 +114,7 @@ public final class CountingModel {
     }
 
     public ItemStatus add(Verdict verdict, long stampMs) {
-        SeenVerdict seen = new SeenVerdict(verdict, stampMs);
+        SeenVerdict seen = new SeenVerdict(verdict, stampMs, rows++);
         long memoryMs = verdict.rulesVersion() == 1 ? REACH_MS : KEY_MS;
         seen.duplicate = !earlier(verdict, verdict.action(), stampMs - memoryMs).isEmpty();
         ItemStatus status = verdict.action() == Verdict.Action.RETRACT
@@ -123,6 +131,10 @@ public final class CountingModel {
     /** Every change so far, in order. */
     public List<Change> changes() {
         return List.copyOf(changes);
+    }
+
+    public List<Match> matches() {
+        return List.copyOf(matches);
     }
 
     public boolean isVoid(Attempt click) {
@@ -142,6 +154,9 @@ public final class CountingModel {
         }
         Attempt click = first.get().click;
         boolean wasVoid = click != null && isVoid(click);
+        if (click != null && !first.get().retracted) {
+            matches.add(new Match(first.get().row, click, false, billingPeriod(click, retraction.stampMs)));
+        }
         first.get().retracted = true;
         if (click != null && wasVoid && !isVoid(click)) {
             change(click, Kind.REINSTATE, retraction.stampMs);
@@ -208,6 +223,7 @@ public final class CountingModel {
             change(click, Kind.VOID, stampMs);
         }
         seen.click = click;
+        matches.add(new Match(seen.row, click, true, billingPeriod(click, stampMs)));
     }
 
     private Optional<Attempt> clickInHorizon(String clickId, long stampMs) {
@@ -231,8 +247,11 @@ public final class CountingModel {
     }
 
     private void change(Attempt click, Kind kind, long stampMs) {
-        int period = Math.max(calendar.periodOf(click.eventTimeMs()), calendar.periodOf(stampMs - calendar.graceMs()));
-        changes.add(new Change(click, kind, stampMs, windowStartMs(click), period));
+        changes.add(new Change(click, kind, stampMs, windowStartMs(click), billingPeriod(click, stampMs)));
+    }
+
+    public int billingPeriod(Attempt click, long stampMs) {
+        return Math.max(calendar.periodOf(click.eventTimeMs()), calendar.periodOf(stampMs - calendar.graceMs()));
     }
 
     private static long windowStartMs(Attempt click) {

@@ -3,6 +3,7 @@ package clickledger.core.sealing;
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
+import clickledger.core.mending.Judged;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Concern;
@@ -65,6 +66,7 @@ public final class Periods implements Concern {
     public @Nullable CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
             case GetPeriod(int period) -> control.read(() -> status(period));
+            case Judged.Get get -> control.read(() -> judged(get));
             case ListPeriods list -> control.read(() -> page(list));
             case GetNumbering get -> control.read(() -> numbering(get));
             case GetFirstOwnPeriod _ -> control.read(this::firstOwnPeriod);
@@ -129,6 +131,14 @@ public final class Periods implements Concern {
                         ClusterSpec.seriesOf(seal.clusterId()),
                         seal.ledgers().get(request.ledgerShard()).firstInvoiceNumber()))
                 .toList());
+    }
+
+    private Judged.Sealed judged(Judged.Get request) {
+        if (request.period() >= firstUnsealed()) {
+            throw new Refusal(Refusal.Code.CONFLICT, BillingCalendar.name(request.period()) + " is not sealed yet");
+        }
+        Seal seal = seals.get(request.period() - spec.firstPeriod());
+        return new Judged.Sealed(seal.archives().get(request.shard().index()).judged());
     }
 
     private int today() {

@@ -4,6 +4,7 @@ import clickledger.core.backup.Gap;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
+import clickledger.core.mending.Judged;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public record Seal(
      * @param verdicts the same for verdicts
      * @param rowsDigest the sum of the digests of the period's own segments, from the position {@code rowsDigestFrom} on
      * @param carried the older rows that it looked up, in files that are not in that list
+     * @param judged for the shard's replicas to check themselves by. The document and its hash leave it out
      */
     public record ArchiveCut(
             long cutPosition,
@@ -60,7 +62,8 @@ public record Seal(
             List<Segments> verdicts,
             @Since(1) @Nullable Long rowsDigestFrom,
             @Since(1) @Nullable Long rowsDigest,
-            @Since(1) @Nullable List<CarriedFile> carried) {}
+            @Since(1) @Nullable List<CarriedFile> carried,
+            @Since(1) @Nullable Judged judged) {}
 
     /** A range of segment numbers, both ends included. */
     public record Segments(long first, long last) {

@@ -8,6 +8,7 @@ import clickledger.cluster.config.Setting;
 import clickledger.cluster.machine.LowPriorityThreads;
 import clickledger.cluster.net.Transport;
 import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.mending.Judged;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Done;
@@ -92,6 +93,7 @@ public final class RecountService implements AutoCloseable {
         transport.serve(Recount.class, (_, request) -> service.recount(request));
         transport.serve(RecountBuckets.class, (_, request) -> service.buckets(request));
         transport.serve(RecountWindows.class, (_, request) -> service.windows(request));
+        transport.serve(Judged.ListDuplicates.class, (_, request) -> service.duplicates(request));
         transport.serve(FindingLists.Read.class, (_, request) -> service.findings(request));
         ArchiveFiles.serve(transport, archives);
         return service;
@@ -116,6 +118,10 @@ public final class RecountService implements AutoCloseable {
 
     public CompletableFuture<Windows> windows(RecountWindows request) {
         return whenWhole(request.shard(), request.sum().period(), recount -> recount.windows(request.sum()));
+    }
+
+    public CompletableFuture<Judged.Duplicates> duplicates(Judged.ListDuplicates request) {
+        return whenWhole(request.shard(), request.period(), recount -> recount.duplicates(request));
     }
 
     public CompletableFuture<FindingLists.Page> findings(FindingLists.Read request) {

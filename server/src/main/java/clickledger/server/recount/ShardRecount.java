@@ -5,6 +5,7 @@ import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.ledger.WindowKey;
+import clickledger.core.mending.Judged;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Refusal;
@@ -103,7 +104,8 @@ final class ShardRecount implements AutoCloseable {
                         segmentsRead(SegmentFiles.Kind.VERDICTS),
                         digestsFrom,
                         recount.rowsDigest(digestsFrom),
-                        List.of()));
+                        List.of(),
+                        new Judged(recount.duplicatesDigest(), recount.voidsDigest())));
     }
 
     Recounting.Buckets buckets(Sealing.SumBuckets request) {
@@ -126,6 +128,10 @@ final class ShardRecount implements AutoCloseable {
                         new WindowKey(window.advertiserId(), window.adId(), (int) (window.startMs() / MINUTE_MS)),
                         amounts(sum))));
         return new Windows(sums);
+    }
+
+    Judged.Duplicates duplicates(Judged.ListDuplicates request) {
+        return new Judged.Duplicates(recount.duplicates(request.fromPosition(), request.limit()));
     }
 
     private static PeriodRecount.Scope scope(Sealing.Scope scope) {

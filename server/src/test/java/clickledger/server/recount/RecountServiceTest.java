@@ -17,6 +17,7 @@ import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.ledger.Sealing.WindowSum;
 import clickledger.core.ledger.WindowDigest;
 import clickledger.core.ledger.WindowKey;
+import clickledger.core.mending.Judged;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
@@ -120,6 +121,15 @@ class RecountServiceTest {
                 .singleElement()
                 .matches(sum -> sum.total().clicks() == 1);
         assertThat(result.duplicates()).isEqualTo(1);
+        assertThat(result.archive().judged()).isEqualTo(new Judged(Judged.ofDuplicate(2), 0));
+        assertThat(service.duplicates(new Judged.ListDuplicates(SHARD, PERIOD, 2, 10))
+                        .join()
+                        .positions())
+                .containsExactly(2);
+        assertThat(service.duplicates(new Judged.ListDuplicates(SHARD, PERIOD, 3, 10))
+                        .join()
+                        .positions())
+                .isEmpty();
         assertThat(result.archive().cutPosition()).isEqualTo(3);
         assertThat(result.archive().attempts()).containsExactly(new Seal.Segments(1, 2));
     }
