@@ -17,7 +17,7 @@ assertion: all replicas crashed, and again at each replay. A false duplicate wit
 ## What is left
 
 A claim on a rolled segment that goes wrong after the leader's second look is believed. So is a missed duplicate. The shard lives and the bill is right, which `WrongLeaderTest` shows
-with random claims, but that click's story and rules follow the wrong decision.
+with random claims, but that click's story and rules followed the wrong decision, until [mending](2027-01-06-mending.md) was built.
 
 My first test drew its false claims at random in each lookup, and replicas disagreed. After a cut each replica looks an entry up for itself, so the test had planted a different fault in
 each. A fault in one replica's own lookup does go unnoticed there until the recount.

@@ -39,10 +39,12 @@ final class Model {
     /** A verdict that is neither a duplicate nor rejected. */
     private static final class Open {
         final Verdict verdict;
+        final long position;
         boolean waiting;
         Click click;
 
-        Open(Verdict verdict) {
+        Open(Verdict verdict, long position) {
+            this.position = position;
             this.verdict = verdict;
         }
     }
@@ -56,6 +58,9 @@ final class Model {
     private final Map<LocalDate, Map<Window, Sums>> billed = new HashMap<>();
     private final Map<LocalDate, Counts> counts = new HashMap<>();
 
+    private final Map<LocalDate, List<Long>> duplicates = new HashMap<>();
+    private final Map<LocalDate, Long> voidsDigests = new HashMap<>();
+    private long position;
     private int ties;
 
     Model(List<Row> log, ZoneId zone, long graceMs) {
@@ -66,6 +71,7 @@ final class Model {
                 case Attempt attempt -> attempt(attempt);
                 case Verdict verdict -> verdict(verdict);
             }
+            position++;
         }
         for (Open open : verdicts.values().stream().flatMap(List::stream).toList()) {
             if (open.waiting) {
@@ -83,6 +89,21 @@ final class Model {
     /** How many voids were rejected for being as near to one click as to another. */
     int ties() {
         return ties;
+    }
+
+    List<Long> duplicates(LocalDate period) {
+        return duplicates.getOrDefault(period, List.of());
+    }
+
+    long voidsDigest(LocalDate period) {
+        return voidsDigests.getOrDefault(period, 0L);
+    }
+
+    /** As {@code window_weight} of {@code window_mix}. */
+    static long weight(long first, long second, long timeMs) {
+        long prime = Integer.MAX_VALUE;
+        long mix = (first % prime * 741_103_597 + second % prime * 887_987_685 + timeMs / 60_000 * 332_484_803) % prime;
+        return ((mix ^ (mix >> 13)) * mix % prime) | 1;
     }
 
     Counts counts(LocalDate period) {
@@ -103,6 +124,9 @@ final class Model {
                             || first.adId() != attempt.adId()
                             || first.costMicros() != attempt.costMicros());
             counts.merge(billingPeriod(attempt, stampMs), new Counts(0, 1, conflict ? 1 : 0, 0), Counts::plus);
+            duplicates
+                    .computeIfAbsent(billingPeriod(attempt, stampMs), _ -> new ArrayList<>())
+                    .add(position);
         } else {
             known.add(new Click(attempt));
             bill(attempt, stampMs, 1, 0);
@@ -141,7 +165,7 @@ final class Model {
             }
             return;
         }
-        Open open = new Open(verdict);
+        Open open = new Open(verdict, position);
         if (!verdict.isVoid()) {
             open.waiting = opposite.isEmpty();
             for (Open withdrawn : opposite) {
@@ -206,16 +230,30 @@ final class Model {
     private void attach(Open open, Click click, long stampMs) {
         open.waiting = false;
         open.click = click;
+        digest(open, stampMs, 1, click.voids == 0);
         if (click.voids++ == 0) {
             bill(click.attempt, stampMs, -1, 1);
         }
     }
 
     private void detach(Open open, long stampMs) {
+        if (open.click != null) {
+            digest(open, stampMs, -1, open.click.voids == 1);
+        }
         if (open.click != null && --open.click.voids == 0) {
             bill(open.click.attempt, stampMs, 1, -1);
         }
         open.click = null;
+    }
+
+    private void digest(Open open, long stampMs, int sign, boolean changesClick) {
+        Attempt click = open.click.attempt;
+        long change = weight(click.advertiserId(), click.adId(), click.eventTimeMs())
+                * (0xC2B2AE3D27D4EB4FL - 0x9E3779B97F4A7C15L - click.costMicros());
+        voidsDigests.merge(
+                billingPeriod(click, stampMs),
+                sign * (weight(open.position, click.eventTimeMs(), 0) + (changesClick ? change : 0)),
+                Long::sum);
     }
 
     private void bill(Attempt click, long stampMs, int clicksDelta, int voidedDelta) {

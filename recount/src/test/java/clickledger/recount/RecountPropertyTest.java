@@ -89,6 +89,11 @@ class RecountPropertyTest {
             }
             recount.advance(_ -> manifest, Long.MAX_VALUE);
             assertThat(recount.counts()).isEqualTo(model.counts(period));
+            assertThat(recount.voidsDigest()).isEqualTo(model.voidsDigest(period));
+            assertThat(recount.duplicatesDigest())
+                    .isEqualTo(model.duplicates(period).stream()
+                            .mapToLong(position -> Model.weight(position, 0, 0))
+                            .sum());
             assertBills(recount, model.windows(period), borders);
             assertThat(totalByTheManual(recount.filesRead().keySet(), borders)).isEqualTo(total(model, period));
         }
@@ -124,6 +129,11 @@ class RecountPropertyTest {
             recount.advance(_ -> manifest, Long.MAX_VALUE);
 
             assertThat(recount.counts()).isEqualTo(model.counts(period));
+            assertThat(recount.voidsDigest()).isEqualTo(model.voidsDigest(period));
+            assertThat(recount.duplicatesDigest())
+                    .isEqualTo(model.duplicates(period).stream()
+                            .mapToLong(position -> Model.weight(position, 0, 0))
+                            .sum());
             assertBills(recount, model.windows(period), borders);
             exported.addAll(recount.filesRead().keySet());
             for (CarriedRows.File file : recount.writeCarriedRows()) {

@@ -38,6 +38,11 @@ record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
         return truths;
     }
 
+    /** The same for one shard, whatever its replicas have counted. */
+    Truth truthOf(ShardId shard, long endMs) {
+        return Truth.of(inspector.world().spec().calendar(), rowsOf(shard, agreedManifest(shard, endMs)));
+    }
+
     private List<ArchivedSegment> agreedManifest(ShardId shard, long endMs) {
         List<ArchivedSegment> agreed = null;
         for (Member member : inspector.world().group(shard).members()) {

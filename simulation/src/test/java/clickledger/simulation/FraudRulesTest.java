@@ -64,6 +64,26 @@ class FraudRulesTest {
         run.voidAndRetractWhileAShardRefuses();
     }
 
+    static List<Attempt> matching(RuleTerms terms, List<Truth.Judged> rows) {
+        ClickFilter filter = terms.filter();
+        List<Attempt> clicks = rows.stream()
+                .filter(row -> row.item() instanceof Attempt && row.status() == ItemStatus.ACCEPTED)
+                .map(row -> (Attempt) row.item())
+                .filter(click -> click.eventTimeMs() >= filter.fromEventMs()
+                        && click.eventTimeMs() < filter.toEventMs()
+                        && (filter.advertiserId() == null || filter.advertiserId() == click.advertiserId())
+                        && (filter.adId() == null || filter.adId() == click.adId())
+                        && (filter.source() == null || filter.source().equals(click.source())))
+                .toList();
+        Map<String, Long> bursts = clicks.stream().collect(groupingBy(FraudRulesTest::burst, counting()));
+        int limit = terms.maxClicksPerMinute() == null ? 0 : terms.maxClicksPerMinute();
+        return clicks.stream().filter(click -> bursts.get(burst(click)) > limit).toList();
+    }
+
+    private static String burst(Attempt click) {
+        return click.source() + " " + click.advertiserId() + " " + click.adId() + " " + click.eventTimeMs() / MINUTE_MS;
+    }
+
     private static final class Run {
         private final Scheduler scheduler;
         private final SplittableRandom random;
@@ -285,29 +305,6 @@ class FraudRulesTest {
                 }
             }
             return clicks;
-        }
-
-        private static List<Attempt> matching(RuleTerms terms, List<Truth.Judged> rows) {
-            ClickFilter filter = terms.filter();
-            List<Attempt> clicks = rows.stream()
-                    .filter(row -> row.item() instanceof Attempt && row.status() == ItemStatus.ACCEPTED)
-                    .map(row -> (Attempt) row.item())
-                    .filter(click -> click.eventTimeMs() >= filter.fromEventMs()
-                            && click.eventTimeMs() < filter.toEventMs()
-                            && (filter.advertiserId() == null || filter.advertiserId() == click.advertiserId())
-                            && (filter.adId() == null || filter.adId() == click.adId())
-                            && (filter.source() == null || filter.source().equals(click.source())))
-                    .toList();
-            Map<String, Long> bursts = clicks.stream().collect(groupingBy(Run::burst, counting()));
-            int limit = terms.maxClicksPerMinute() == null ? 0 : terms.maxClicksPerMinute();
-            return clicks.stream()
-                    .filter(click -> bursts.get(burst(click)) > limit)
-                    .toList();
-        }
-
-        private static String burst(Attempt click) {
-            return click.source() + " " + click.advertiserId() + " " + click.adId() + " "
-                    + click.eventTimeMs() / MINUTE_MS;
         }
 
         private static Set<String> given(Rule rule, Verdict.Action action, List<Truth.Judged> rows) {

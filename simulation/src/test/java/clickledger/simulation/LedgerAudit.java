@@ -31,6 +31,7 @@ final class LedgerAudit {
     private record Billed(Window window, int period) {}
 
     private final Inspector inspector;
+    private int firstSoundPeriod;
     private final Readers readers;
     private final List<Truth> truths;
     private final Map<Window, List<LedgerEntry>> ledger = new LinkedHashMap<>();
@@ -39,6 +40,12 @@ final class LedgerAudit {
         this.inspector = inspector;
         this.readers = readers;
         this.truths = truths;
+    }
+
+    /** A fast path that voids a click twice takes its window below zero until the recount. From this period on none may. */
+    LedgerAudit soundFrom(int period) {
+        firstSoundPeriod = period;
+        return this;
     }
 
     /** With {@code miscounting}, the fast path was made to err, so only what follows the recount must be right. */
@@ -99,7 +106,9 @@ final class LedgerAudit {
                     || total.voided() < 0
                     || total.costMicros().signum() < 0;
             inspector.check(
-                    entry.revision() == ++revision && entry.total().equals(total) && !negative,
+                    entry.revision() == ++revision
+                            && entry.total().equals(total)
+                            && (!negative || entry.billingPeriod() < firstSoundPeriod),
                     REVISIONS_ARE_ONLY_APPENDED,
                     () -> entry + " doesn't follow in " + entries);
         }

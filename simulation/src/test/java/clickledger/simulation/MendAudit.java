@@ -14,14 +14,19 @@ record MendAudit(Inspector inspector) {
             Derived.COUNTS.label(), Derived.BATCH.label(), Derived.DECISION.label(), Derived.DAMAGED_FILE.label());
 
     void run() {
+        boolean isSound = inspector.world().nodes().stream().noneMatch(Node::hasMiscounted);
         for (Node node : inspector.world().nodes()) {
             if (node.running() && !node.hasMiscounted()) {
                 List<HostReport.Mended> mends = node.report().mends().stream()
-                        .filter(mend -> !BLAMELESS.contains(mend.kind()))
+                        .filter(mend -> !BLAMELESS.contains(mend.kind()) || (isSound && differsFromRecount(mend)))
                         .toList();
                 inspector.checkEqual(
                         mends, List.of(), Invariant.REPLICAS_AGREE, "what node " + node.id() + " has mended");
             }
         }
+    }
+
+    private static boolean differsFromRecount(HostReport.Mended mend) {
+        return mend.kind().equals(Derived.DECISION.label()) && mend.lastDetail().contains("recount");
     }
 }

@@ -112,7 +112,15 @@ final class ModelRecount implements World.NodeService {
                 changes,
                 digests,
                 new Seal.ArchiveCut(
-                        rows.size(), files.size(), "0".repeat(64), List.of(), List.of(), 0L, 0L, List.of(), digests.judged()));
+                        rows.size(),
+                        files.size(),
+                        "0".repeat(64),
+                        List.of(),
+                        List.of(),
+                        0L,
+                        0L,
+                        List.of(),
+                        digests.judged()));
     }
 
     private Recounting.Result result(Billed billed, int period) {

@@ -66,7 +66,7 @@ class WrongLeaderTest {
                         .run());
     }
 
-    private static Repeats withFalseFirst(Repeats found, int previous) {
+    static Repeats withFalseFirst(Repeats found, int previous) {
         if (found.duplicates().length > 0 && found.duplicates()[0] == 0) {
             return found;
         }

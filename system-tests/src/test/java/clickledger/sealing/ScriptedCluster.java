@@ -104,7 +104,8 @@ class ScriptedCluster implements ReplicaContext, Shards {
                         0,
                         0,
                         0,
-                        new Seal.ArchiveCut(5, 1, "f", List.of(new Seal.Segments(0, 0)), List.of(), 0L, 7L, List.of(), null)));
+                        new Seal.ArchiveCut(
+                                5, 1, "f", List.of(new Seal.Segments(0, 0)), List.of(), 0L, 7L, List.of(), null)));
             case Recounting.RecountBuckets _ -> new Recounting.Buckets(bucket(recounted));
             case Recounting.RecountWindows _ -> new Recounting.Windows(window(recounted));
             case Sealing.SumPartitions _ -> new Sealing.PartitionSums(adjustments, partition(billed));

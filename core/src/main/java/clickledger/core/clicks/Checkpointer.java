@@ -28,6 +28,7 @@ final class Checkpointer {
             ClickMachine.State machine,
             CompletableFuture<IdCheckpoint> ids,
             long verdictGeneration,
+            int uncheckedPeriod,
             CompletableFuture<ArchiveState> archive) {}
 
     private final ReplicaContext context;
@@ -52,13 +53,13 @@ final class Checkpointer {
     }
 
     /** Captures the shard as it is after the entry at {@code index}. */
-    void capture(long index, ClickMachine.State machine) {
+    void capture(long index, ClickMachine.State machine, int uncheckedPeriod) {
         // Lookups are slower until this has run, so it doesn't wait for the save's turn.
         Supplier<IdCheckpoint> writeIds = ids.checkpoint();
         CompletableFuture<IdCheckpoint> savedIds = idsWritten.thenCompose(_ -> loop.background(writeIds::get));
         idsWritten = savedIds;
         loop.orStop(savedIds);
-        waiting = new Capture(index, machine, savedIds, verdicts.freeze(), archive.stateOnceHeld());
+        waiting = new Capture(index, machine, savedIds, verdicts.freeze(), uncheckedPeriod, archive.stateOnceHeld());
         saveNext();
     }
 
@@ -94,7 +95,8 @@ final class Checkpointer {
     private CompletableFuture<?> commit(
             Capture capture, IdCheckpoint savedIds, VerdictStore.Flushed flushed, Outbox.State savedOutbox) {
         ArchiveState archived = capture.archive().join();
-        SavedShard state = new SavedShard(capture.machine(), savedIds.state(), flushed.state(), savedOutbox, archived);
+        SavedShard state = new SavedShard(
+                capture.machine(), savedIds.state(), flushed.state(), savedOutbox, archived, capture.uncheckedPeriod());
         List<FileRef> files = Stream.of(savedIds.files(), flushed.files(), savedOutbox.files(), archived.files())
                 .flatMap(List::stream)
                 .toList();

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Format;
@@ -7,6 +8,7 @@ import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
 import clickledger.core.model.AttemptRows;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * An entry of a click shard's log that holds {@link Writes}: a header, the length of what {@link WritesCodec} packed in
@@ -19,6 +21,10 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
     /** Ends the batch and the segment, and has every replica take a checkpoint. */
     @Format("click.log.save")
     record Save() {}
+
+    /** Replaces verdict histories, if the next row's position is still that at which the leader found them current. */
+    @Format("click.log.histories")
+    record Histories(long position, List<Rejudged> histories) {}
 
     static byte[] encode(Writes writes, ByteWriter attempts) {
         byte[] packed = WritesCodec.encode(writes);

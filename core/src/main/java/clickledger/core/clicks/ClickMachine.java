@@ -10,6 +10,8 @@ import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.clicks.salting.OpenBatch;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Moment;
+import clickledger.core.clicks.verdicts.Rejudged;
+import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.clicks.verdicts.Verdicts;
@@ -129,6 +131,19 @@ final class ClickMachine implements ShardState {
             ticksSinceCheckpoint++;
         }
         return new Writes.Outcome(stampMs(), attemptStatuses, verdictStatuses);
+    }
+
+    /** Gives the ids that it left as they are. */
+    List<String> apply(ClickEntry.Histories entry) {
+        if (entry.position() != position) {
+            return entry.histories().stream().map(Rejudged::clickId).toList();
+        }
+        entry.histories().forEach(right -> verdicts.replace(right, stampMs()));
+        return List.of();
+    }
+
+    Rejudging rejudging() {
+        return verdicts.rejudging(ids.history(), new Moment(position, stampMs()));
     }
 
     boolean checkpointIsDue() {

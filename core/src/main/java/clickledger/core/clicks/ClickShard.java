@@ -14,6 +14,8 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;
+import clickledger.core.mending.AfterCheck;
+import clickledger.core.mending.StoreHistories;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Claim;
@@ -70,8 +72,13 @@ public final class ClickShard implements Replica {
                 ClickShardStatus.Counters rows = saved.machine().counters();
                 VerdictStore.Rebuilt rebuilt =
                         HistoryReplay.run(rebuild, ids, spec, files, sound, rows.attempts() + rows.verdicts());
-                SavedShard mended =
-                        new SavedShard(saved.machine(), saved.ids(), rebuilt.state(), saved.outbox(), saved.archive());
+                SavedShard mended = new SavedShard(
+                        saved.machine(),
+                        saved.ids(),
+                        rebuilt.state(),
+                        saved.outbox(),
+                        saved.archive(),
+                        saved.uncheckedPeriod());
                 List<FileRef> named = checkpoint.files().stream()
                         .map(file -> rebuilt.replacements().getOrDefault(file, file))
                         .toList();
@@ -142,6 +149,11 @@ public final class ClickShard implements Replica {
             case ChangeReads.ReadChanges read -> explainer.changes(read);
             case ReadClickStatus _ -> CompletableFuture.completedFuture(status());
             case SaveCheckpoint _ -> context.log(new ClickEntry.Save());
+            case StoreHistories store -> leader.store(store);
+            case AfterCheck<?> after ->
+                CompletableFuture.completedFuture(after.period())
+                        .thenAccept(state.checks::requireChecked)
+                        .thenCompose(_ -> handle(after.request()));
             case HoldBatches hold -> state.outbox.hold(hold);
             default -> Objects.requireNonNullElseGet(searches.handle(request), () -> state.archive.handle(request));
         };

@@ -2,14 +2,20 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Archive;
 import clickledger.core.clicks.archive.Listing;
+import clickledger.core.clicks.ids.DecidedSegment;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.outbox.Outbox;
+import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FormatException;
+import clickledger.core.mending.DecisionChecks;
+import clickledger.core.mending.Mendable;
+import clickledger.core.mending.StoreHistories;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.SaveCheckpoint;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The parts that hold a click replica's state, which log entries move on. */
@@ -20,6 +26,7 @@ final class ClickState {
     final ClickMachine machine;
     final BoundaryPlanner planner;
     final Checkpointer checkpointer;
+    final DecisionChecks checks;
 
     private final ReplicaContext context;
     private long appliedIndex;
@@ -43,12 +50,13 @@ final class ClickState {
                 rolled -> archive.rolled(rolled.info()));
         planner = new BoundaryPlanner(context, machine, ids, verdicts);
         checkpointer = new Checkpointer(context, ids, verdicts, outbox, archive);
+        checks = new DecisionChecks(context, new Checked(), saved.uncheckedPeriod());
     }
 
     Object apply(long index, byte[] bytes) {
         Object entry = ClickEntry.decode(bytes);
         if (machine.rollIsInDoubt() && followsRoll(entry)) {
-            checkpointer.capture(appliedIndex, machine.settle());
+            checkpoint();
         }
         appliedIndex = index;
         return switch (entry) {
@@ -56,20 +64,26 @@ final class ClickState {
                 outbox.markDelivered(rows.writes().delivered());
                 Writes.Outcome outcome = machine.apply(rows.writes(), rows::attempts);
                 if (machine.checkpointIsDue()) {
-                    checkpointer.capture(index, machine.settle());
+                    checkpoint();
                 }
+                checks.startIfDue();
                 yield outcome;
             }
+            case ClickEntry.Histories histories -> new StoreHistories.Logged(index, machine.apply(histories));
             case Listing listing -> {
                 archive.apply(listing);
                 yield Done.DONE;
             }
             case ClickEntry.Save _ -> {
-                checkpointer.capture(index, machine.settle());
+                checkpoint();
                 yield new SaveCheckpoint.Logged(index);
             }
             default -> throw new FormatException("a click shard's log holds " + entry);
         };
+    }
+
+    private void checkpoint() {
+        checkpointer.capture(appliedIndex, machine.settle(), checks.nextPeriod());
     }
 
     /**
@@ -101,6 +115,28 @@ final class ClickState {
         @Override
         public CompletableFuture<?> propose(Listing listing) {
             return context.log(listing);
+        }
+    }
+
+    private final class Checked implements Mendable {
+        @Override
+        public long stampMs() {
+            return machine.stampMs();
+        }
+
+        @Override
+        public long appliedIndex() {
+            return appliedIndex;
+        }
+
+        @Override
+        public List<DecidedSegment> segments(long fromMs, long toMs) {
+            return ids.segments(fromMs, toMs);
+        }
+
+        @Override
+        public Rejudging rejudging() {
+            return machine.rejudging();
         }
     }
 }

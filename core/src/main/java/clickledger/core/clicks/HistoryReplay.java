@@ -6,7 +6,6 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.SegmentReplay;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.Candidate;
-import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.clicks.verdicts.Verdicts;
@@ -23,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Judges archived rows again, by the code that judged them first, to make lost verdict histories. It blocks. */
-final class HistoryReplay implements SegmentReplay.Listener, VoidChanges {
+final class HistoryReplay implements SegmentReplay.Listener {
     /** A retraction's void, that void's key and its click each lie up to two months further back. */
     private static final long LEAD_IN_MS = 3 * ClickRules.KEY_MEMORY_MS;
 
@@ -34,7 +33,7 @@ final class HistoryReplay implements SegmentReplay.Listener, VoidChanges {
 
     private HistoryReplay(IdIndex ids, VerdictStore scratch) {
         this.ids = ids;
-        verdicts = new Verdicts(scratch, this);
+        verdicts = new Verdicts(scratch, VoidChanges.UNHEARD);
     }
 
     /**
@@ -88,11 +87,4 @@ final class HistoryReplay implements SegmentReplay.Listener, VoidChanges {
         }
         verdicts.commit(stampMs);
     }
-
-    /** The ledger has had these changes already. */
-    @Override
-    public void voided(Charge click) {}
-
-    @Override
-    public void reinstated(Charge click) {}
 }

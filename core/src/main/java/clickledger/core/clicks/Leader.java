@@ -2,10 +2,15 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Archive;
 import clickledger.core.clicks.outbox.Outbox;
+import clickledger.core.clicks.verdicts.Rejudged;
+import clickledger.core.clicks.verdicts.Rejudging;
+import clickledger.core.mending.StoreHistories;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +94,25 @@ final class Leader {
             lookUp(request, bytes, answer);
         }
         return answer;
+    }
+
+    CompletableFuture<StoreHistories.Logged> store(StoreHistories request) {
+        if (proposer == null) {
+            return CompletableFuture.failedFuture(notLeader());
+        }
+        return proposer.betweenWrites(() -> {
+            Rejudging moment = machine.rejudging();
+            Set<String> outdated = moment.outdated(request.histories(), request.asOf());
+            List<Rejudged> current = request.histories().stream()
+                    .filter(right -> !outdated.contains(right.clickId()))
+                    .toList();
+            return context.log(new ClickEntry.Histories(moment.now().position(), current))
+                    .thenApply(result -> {
+                        StoreHistories.Logged logged = (StoreHistories.Logged) result;
+                        outdated.addAll(logged.outdated());
+                        return new StoreHistories.Logged(logged.index(), List.copyOf(outdated));
+                    });
+        });
     }
 
     /** Never refused for load: cuts, and so seals, depend on the clock. */

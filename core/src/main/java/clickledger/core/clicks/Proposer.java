@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Joins queued requests into log entries for one term as leader. Consensus costs per entry and not per click, so one
@@ -51,6 +52,7 @@ final class Proposer {
 
     private final ByteWriter attempts = new ByteWriter(0);
 
+    private final ArrayDeque<CompletableFuture<Done>> turns = new ArrayDeque<>();
     private boolean inFlight;
     private boolean tickDue;
     private boolean verdictsFirst;
@@ -85,10 +87,30 @@ final class Proposer {
         }
     }
 
+    /** Starts the work when no entry is in flight, and holds writes back until it ends. */
+    <T> CompletableFuture<T> betweenWrites(Supplier<CompletableFuture<T>> work) {
+        CompletableFuture<Done> turn = new CompletableFuture<>();
+        CompletableFuture<T> result = turn.thenCompose(_ -> work.get()).whenComplete((_, _) -> {
+            inFlight = false;
+            term.execute(this::pump);
+        });
+        turns.add(turn);
+        if (term.hasEnded()) {
+            stop();
+        } else {
+            pump();
+        }
+        return result;
+    }
+
     /** Ends the term. The entry in flight still gets its answers. */
     void stop() {
         term.end();
-        refuseQueued(context.shard() + " has another leader");
+        String why = context.shard() + " has another leader";
+        refuseQueued(why);
+        while (!turns.isEmpty()) {
+            turns.remove().completeExceptionally(new Refusal(Refusal.Code.NOT_LEADER, why));
+        }
     }
 
     static String whyNoStamp(ReplicaContext context) {
@@ -102,6 +124,11 @@ final class Proposer {
     }
 
     private void pump() {
+        if (!turns.isEmpty() && !inFlight && !term.hasEnded()) {
+            inFlight = true;
+            turns.remove().complete(Done.DONE);
+            return;
+        }
         if (term.hasEnded() || inFlight || (queue.isEmpty() && verdictQueue.isEmpty() && !tickDue)) {
             return;
         }

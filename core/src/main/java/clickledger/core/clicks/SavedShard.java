@@ -4,18 +4,24 @@ import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import org.jspecify.annotations.Nullable;
 
-/** The state in a click shard's checkpoint. */
+/**
+ * The state in a click shard's checkpoint.
+ *
+ * @param uncheckedPeriod the first whose decisions were not compared with the recount's; 0 for the cluster's first
+ */
 @Format("click.checkpoint")
 public record SavedShard(
         ClickMachine.State machine,
         byte @Nullable [] ids,
         byte @Nullable [] verdicts,
         Outbox.State outbox,
-        ArchiveState archive) {
+        ArchiveState archive,
+        @Since(1) int uncheckedPeriod) {
 
     static SavedShard initial(ClusterSpec spec) {
         return new SavedShard(
@@ -23,10 +29,11 @@ public record SavedShard(
                 null,
                 null,
                 Outbox.State.empty(spec.ledgerShards()),
-                ArchiveState.EMPTY);
+                ArchiveState.EMPTY,
+                0);
     }
 
-    /** A shard that holds no verdict's history, and whose batches have all been delivered. */
+    /** A shard that holds no verdict's history, whose batches have all been delivered, and whose past days are checked. */
     public static SavedShard idle(
             ClusterSpec spec,
             long stampMs,
@@ -39,7 +46,8 @@ public record SavedShard(
                 ids,
                 null,
                 Outbox.State.after(batches, spec.ledgerShards()),
-                archive);
+                archive,
+                spec.calendar().firstUncutPeriod(stampMs));
     }
 
     static SavedShard decode(byte[] bytes) {

@@ -12,20 +12,27 @@ import java.util.List;
  * StoreAttempts#MAX_BYTES} of text.
  *
  * @param onlyIfFound the places of the retractions that are stored only if there is a void for them to withdraw
+ * @param onlyIfNew whether a void is left out, and answered as a duplicate, if its key is held
  */
 @Format("click.store-verdicts")
-public record StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound) implements Request<Stored>, Packed {
+public record StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound, boolean onlyIfNew)
+        implements Request<Stored>, Packed {
+    public StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound) {
+        this(verdicts, onlyIfFound, false);
+    }
+
     public StoreVerdicts(List<Verdict> verdicts) {
         this(verdicts, List.of());
     }
 
     StoreVerdicts(Packed.In in) {
-        this(in.readList(() -> VerdictRows.read(in.fields())), in.readList(in::readInt));
+        this(in.readList(() -> VerdictRows.read(in.fields())), in.readList(in::readInt), in.readInt() != 0);
     }
 
     @Override
     public void pack(Packed.Out out) {
         out.writeList(verdicts, verdict -> VerdictRows.append(out.fields(), verdict));
         out.writeList(onlyIfFound, place -> out.fields().writeUnsigned(place));
+        out.fields().writeUnsigned(onlyIfNew ? 1 : 0);
     }
 }

@@ -1,6 +1,7 @@
 package clickledger.core.explain;
 
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.Format;
@@ -137,4 +138,16 @@ public final class Search {
             return Lane.BULK;
         }
     }
+
+    /** The clicks that have these ids and event times. */
+    @Format("search.find-clicks")
+    public record FindClicks(List<IdHistory.ClickKey> keys) implements Request<Clicks> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    @Format("search.clicks")
+    public record Clicks(List<Attempt> clicks) {}
 }

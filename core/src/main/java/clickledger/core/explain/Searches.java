@@ -2,6 +2,7 @@ package clickledger.core.explain;
 
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.Decision;
+import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.RowSearch.Found;
@@ -53,6 +54,14 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids) {
                     return rows -> sums(rows, sum, isVoid);
                 });
             case Search.SelectVerdicts select -> run(null, rows -> verdicts(rows, select));
+            case Search.FindClicks find ->
+                context.readBarrier().thenCompose(_ -> {
+                    IdHistory history = ids.history();
+                    return context.loop()
+                            .query(() -> new Search.Clicks(history.clicks(find.keys()).values().stream()
+                                    .map(StoredAttempt::attempt)
+                                    .toList()));
+                });
             default -> null;
         };
     }

@@ -3,6 +3,7 @@ package clickledger.core.fraud;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.explain.Search;
 import clickledger.core.explain.Search.ClickSum;
+import clickledger.core.mending.AfterCheck;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -23,9 +24,21 @@ import org.jspecify.annotations.Nullable;
  * All click shards at once, for one piece of work.
  *
  * @param requireWanted throws once that work is no longer wanted, which ends a long scan
+ * @param checkedPeriod if given, only a replica that has compared this period with the recount answers
  */
-record ClickLogs(ReplicaContext context, Runnable requireWanted) {
+record ClickLogs(
+        ReplicaContext context,
+        Runnable requireWanted,
+        @Nullable Integer checkedPeriod) {
     private static final long TIMEOUT_MS = 10_000;
+
+    ClickLogs(ReplicaContext context, Runnable requireWanted) {
+        this(context, requireWanted, null);
+    }
+
+    ClickLogs afterCheckOf(int period) {
+        return new ClickLogs(context, requireWanted, period);
+    }
 
     <R> CompletableFuture<List<R>> each(IntFunction<CompletableFuture<R>> step) {
         return Futures.each(context.spec().shards(ShardId.Kind.CLICK), shard -> step.apply(shard.index()));
@@ -34,7 +47,10 @@ record ClickLogs(ReplicaContext context, Runnable requireWanted) {
     <R> CompletableFuture<R> ask(int shard, Request<R> request) {
         requireWanted.run();
         return context.shards()
-                .callLeader(ShardId.click(shard), request, TIMEOUT_MS)
+                .callLeader(
+                        ShardId.click(shard),
+                        checkedPeriod == null ? request : new AfterCheck<>(checkedPeriod, request),
+                        TIMEOUT_MS)
                 .exceptionally(failure -> {
                     Refusal refusal = Refusal.of(failure);
                     throw new Refusal(refusal.code(), ShardId.click(shard) + ": " + refusal.getMessage());

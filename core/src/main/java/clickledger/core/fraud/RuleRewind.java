@@ -41,6 +41,7 @@ public final class RuleRewind {
         return new Stored(
                 now.key(),
                 now.rule().with(outcome),
-                firstVoidsSince ? work.withVoidsFrom(work.pass().end()) : work);
+                firstVoidsSince ? work.withVoidsFrom(work.pass().end()) : work,
+                now.review());
     }
 }

@@ -24,13 +24,17 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes one rule forward on the control shard's leader, a step at a time: store the logged voids, find more clicks, log
  * them. A new leader goes on from what is logged. A void's id follows from its rule and its click, so one that is sent
- * again is a duplicate. That is still stored, so while one shard refuses, the others are not sent theirs again.
+ * again is not stored. That still costs its shard a lookup, so while one refuses, the others are not sent theirs again.
  */
 final class RuleRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(RuleRunner.class);
+
     private static final long WATCH_INTERVAL_MS = 1000;
     private static final long RETRY_MS = 1000;
 
@@ -45,6 +49,7 @@ final class RuleRunner {
     private final long id;
     private final ClickLogs logs;
     private @Nullable Sweep sweep;
+    private @Nullable Review review;
     private @Nullable Long checkedThroughMs;
     private @Nullable String problem;
 
@@ -90,15 +95,26 @@ final class RuleRunner {
     private void run() {
 
         Stored stored = table.stored(id);
-        loop.whenDone(
-                sendOutbox(stored).thenCompose(_ -> stored.rule().isVoiding() ? findMore(stored) : retract(stored)),
-                (pauseMs, failure) -> {
-                    problem = failure == null ? null : Refusal.of(failure).getMessage();
-                    if (failure != null) {
-                        sweep = null;
-                    }
-                    term.schedule(failure == null ? pauseMs : RETRY_MS, this::run);
-                });
+        loop.whenDone(sendOutbox(stored).thenCompose(_ -> step(stored)), (pauseMs, failure) -> {
+            problem = failure == null ? null : Refusal.of(failure).getMessage();
+            if (failure != null) {
+                sweep = null;
+                review = null;
+            }
+            term.schedule(failure == null ? pauseMs : RETRY_MS, this::run);
+        });
+    }
+
+    /** Gives how long to pause before the next. */
+    private CompletableFuture<Long> step(Stored stored) {
+        if (stored.rule().outcome().state() == State.RETRACTING) {
+            return retract(stored);
+        }
+        if (review != null) {
+            return review(stored, review);
+        }
+        Review.Asked asked = stored.dueReview();
+        return asked != null && stored.work().pass().isComplete() ? beginReview(stored, asked) : findMore(stored);
     }
 
     private CompletableFuture<?> sendOutbox(Stored stored) {
@@ -132,7 +148,6 @@ final class RuleRunner {
                 ClickRules.VERSION);
     }
 
-    /** Gives how long to pause before the next step. */
     private CompletableFuture<Long> findMore(Stored stored) {
         Sweep running = sweep == null
                 ? new Sweep(logs, stored.rule().terms(), stored.work().pass())
@@ -174,12 +189,62 @@ final class RuleRunner {
             return completedFuture(pauseMs);
         }
         loggedAtMs = loop.elapsedMs();
-        List<List<ClickKey>> outbox = all.isEmpty()
-                ? List.of()
-                : clicks.stream().map(RuleRunner::keys).toList();
-        List<Long> voidsFrom = work.voidsFrom().isEmpty() && !all.isEmpty() ? pass.end() : work.voidsFrom();
-        return table.propose(new Stepped(id, outcome, new Work(work.step() + 1, pass, voidsFrom, outbox)))
+        return table.propose(new Stepped(id, outcome, toVoid(clicks, work, pass)))
                 .thenApply(_ -> pauseMs);
+    }
+
+    private static Work toVoid(List<List<Attempt>> clicks, Work work, Pass pass) {
+        return clicks.stream().allMatch(List::isEmpty)
+                ? work.next(pass, work.voidsFrom(), List.of())
+                : work.next(
+                        pass,
+                        work.voidsFrom().isEmpty() ? pass.end() : work.voidsFrom(),
+                        clicks.stream().map(RuleRunner::keys).toList());
+    }
+
+    /** While a shard has yet to check the period, a rule that watches goes on watching. */
+    private CompletableFuture<Long> beginReview(Stored stored, Review.Asked asked) {
+        return Review.begin(logs, stored, asked)
+                .thenApply(begun -> {
+                    review = begun;
+                    // Its counts of bursts are from before the mend.
+                    sweep = null;
+                    return 0L;
+                })
+                .exceptionallyCompose(failure -> {
+                    Refusal refusal = Refusal.of(failure);
+                    if (refusal.code() == Refusal.Code.INVALID) {
+                        LOG.error("Rule {} cannot be reviewed after a mend: {}", id, refusal.getMessage());
+                        return table.propose(new Stepped(
+                                        id,
+                                        stored.rule().outcome(),
+                                        stored.work().next().withReviewed(asked.times())))
+                                .thenApply(_ -> 0L);
+                    }
+                    if (!stored.rule().isVoiding()) {
+                        throw refusal;
+                    }
+                    return findMore(stored);
+                });
+    }
+
+    private CompletableFuture<Long> review(Stored stored, Review running) {
+        Work work = stored.work();
+        Outcome outcome =
+                describe(stored.rule()).outcome().in(stored.rule().outcome().state(), null);
+        if (running.isComplete()) {
+            review = null;
+            Work done = toVoid(List.of(), work, work.pass())
+                    .withReviewed(running.asked().times());
+            return table.propose(new Stepped(id, running.counted(outcome), done))
+                    .thenApply(_ -> 0L);
+        }
+        return running.step()
+                .thenCompose(found -> logs.each(shard ->
+                                store(shard, retractions(found.surplusVoids().get(shard))))
+                        .thenCompose(_ ->
+                                table.propose(new Stepped(id, outcome, toVoid(found.clicks(), work, work.pass())))))
+                .thenApply(_ -> 0L);
     }
 
     /** Withdraws some of the rule's voids. The outbox is stored by now, so the logs hold all that it will ever have. */
@@ -197,9 +262,7 @@ final class RuleRunner {
         }
         return logs.each(shard -> withdraw(stored.rule(), shard))
                 .thenCompose(_ -> table.propose(new Stepped(
-                        id,
-                        stored.rule().outcome(),
-                        new Work(work.step() + 1, work.pass(), List.copyOf(withdrawnTo), List.of()))))
+                        id, stored.rule().outcome(), work.next(work.pass(), List.copyOf(withdrawnTo), List.of()))))
                 .thenApply(_ -> 0L);
     }
 
@@ -224,8 +287,7 @@ final class RuleRunner {
     private CompletableFuture<Long> finish(Stored stored, State state, @Nullable String why) {
         Work work = stored.work();
         Outcome outcome = describe(stored.rule()).outcome().in(state, why);
-        return table.propose(
-                        new Stepped(id, outcome, new Work(work.step() + 1, work.pass(), work.voidsFrom(), List.of())))
+        return table.propose(new Stepped(id, outcome, work.next(work.pass(), work.voidsFrom(), List.of())))
                 .thenApply(_ -> 0L);
     }
 
@@ -233,7 +295,7 @@ final class RuleRunner {
         CompletableFuture<Done> done = completedFuture(Done.DONE);
         return verdicts.isEmpty()
                 ? done
-                : done.thenCompose(_ -> logs.ask(shard, new StoreVerdicts(verdicts)))
+                : done.thenCompose(_ -> logs.ask(shard, new StoreVerdicts(verdicts, List.of(), true)))
                         .thenApply(_ -> Done.DONE);
     }
 

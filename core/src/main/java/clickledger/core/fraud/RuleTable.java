@@ -1,17 +1,24 @@
 package clickledger.core.fraud;
 
+import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.fraud.Rule.State;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
+import clickledger.core.mending.ReviewRules;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.time.ClusterClock;
 import clickledger.core.tokens.Token.Act;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -32,13 +39,25 @@ public final class RuleTable implements Concern {
     @Format("rules.log.stepped")
     record Stepped(long id, Outcome outcome, Work work) implements Entry {}
 
-    record Stored(String key, Rule rule, Work work) {
+    /** Has the rules that may match a click of the period reviewed. */
+    @Format("rules.log.mended")
+    record Mended(int period) implements Entry {}
+
+    record Stored(
+            String key, Rule rule, Work work, @Since(1) Review.@Nullable Asked review) {
+        /** A rule that has failed or is retracted gives no more voids. */
+        Review.@Nullable Asked dueReview() {
+            boolean stands = rule.isVoiding() || rule.outcome().state() == State.DONE;
+            return stands && review != null && review.times() > work.reviewed() ? review : null;
+        }
+
         /** The rule before its first step. */
         static Stored created(String key, Rule rule, int clickShards) {
             return new Stored(
                     key,
                     new Rule(rule.id(), rule.terms(), rule.created(), null, Outcome.NEW),
-                    new Work(0, Pass.beforeFirst(clickShards), List.of(), List.of()));
+                    new Work(0, Pass.beforeFirst(clickShards), List.of(), List.of(), 0),
+                    null);
         }
     }
 
@@ -74,6 +93,7 @@ public final class RuleTable implements Concern {
             return switch ((Entry) entry) {
                 case Created created -> create(created);
                 case Retracted retracted -> retract(retracted);
+                case Mended mended -> askForReviews(mended.period());
                 case Stepped stepped -> step(stepped);
             };
         } catch (Refusal refusal) {
@@ -96,6 +116,7 @@ public final class RuleTable implements Concern {
                 });
             case RuleRequests.Retract retract ->
                 log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by())));
+            case ReviewRules(int period) -> control.propose(new Mended(period));
             case RuleRequests.GetRule(long id) -> control.read(() -> shown(stored(id)));
             case RuleRequests.ListRules list -> control.read(() -> list(list));
             case RuleRequests.Preview(RuleTerms terms) ->
@@ -112,7 +133,7 @@ public final class RuleTable implements Concern {
         leading = nowLeading;
         runners.values().forEach(RuleRunner::stop);
         runners.clear();
-        rules.forEach(stored -> runIfUnfinished(stored.rule()));
+        rules.forEach(this::runIfUnfinished);
     }
 
     Stored stored(long id) {
@@ -157,7 +178,7 @@ public final class RuleTable implements Concern {
         }
         Rule rule = new Rule(rules.size() + 1L, entry.terms(), entry.act(), null, Outcome.NEW);
         rules.add(Stored.created(entry.key(), rule, control.replica().spec().clickShards()));
-        runIfUnfinished(rule);
+        runIfUnfinished(rules.getLast());
         return rule;
     }
 
@@ -193,13 +214,39 @@ public final class RuleTable implements Concern {
     }
 
     private Rule replace(Rule rule, Work work) {
-        rules.set((int) rule.id() - 1, new Stored(stored(rule.id()).key(), rule, work));
-        runIfUnfinished(rule);
+        Stored before = stored(rule.id());
+        replace(new Stored(before.key(), rule, work, before.review()));
         return rule;
     }
 
-    private void runIfUnfinished(Rule rule) {
-        boolean unfinished = rule.isVoiding() || rule.outcome().state() == State.RETRACTING;
+    private void replace(Stored stored) {
+        rules.set((int) stored.rule().id() - 1, stored);
+        runIfUnfinished(stored);
+    }
+
+    private Done askForReviews(int period) {
+        BillingCalendar calendar = control.replica().spec().calendar();
+        // One late click can decide a whole minute's burst.
+        long fromMs = ClickRules.windowStartMs(calendar.cutMs(period - 1) - ClickRules.MAX_AGE_MS);
+        for (Stored stored : List.copyOf(rules)) {
+            ClickFilter filter = stored.rule().terms().filter();
+            if (filter.toEventMs() > Math.min(fromMs, calendar.startMs(period))
+                    && filter.fromEventMs() < calendar.startMs(period + 1)) {
+                Review.Asked before = Objects.requireNonNullElse(stored.review(), new Review.Asked(0, period));
+                replace(new Stored(
+                        stored.key(),
+                        stored.rule(),
+                        stored.work(),
+                        new Review.Asked(before.times() + 1, Math.max(before.period(), period))));
+            }
+        }
+        return Done.DONE;
+    }
+
+    private void runIfUnfinished(Stored stored) {
+        Rule rule = stored.rule();
+        boolean unfinished =
+                rule.isVoiding() || rule.outcome().state() == State.RETRACTING || stored.dueReview() != null;
         if (!unfinished && runners.containsKey(rule.id())) {
             runners.remove(rule.id()).stop();
         } else if (unfinished && leading) {

@@ -25,7 +25,7 @@ final class Sweep {
     private static final int MAX_CLICKS_A_SHARD = 5000;
 
     /** A void reaches 60 days back, and is sent within the hour. */
-    private static final long VOID_REACH_MS = 60 * ClickRules.MAX_AGE_MS - 3_600_000;
+    static final long VOID_REACH_MS = 60 * ClickRules.MAX_AGE_MS - 3_600_000;
 
     private final ClickLogs logs;
     private final RuleTerms terms;

@@ -43,6 +43,7 @@ public final class Node {
     private Predicate<String> crashesAt;
     private boolean diskLow;
     private boolean miscounted;
+    private boolean decidesWrongly;
     private boolean diskSlow;
     private boolean badDisk;
     private boolean intact = true;
@@ -320,6 +321,14 @@ public final class Node {
     /** What the status would show of it. It must be running. */
     public HostReport report() {
         return program.host().hostReport();
+    }
+
+    public void noteWrongDecisions() {
+        decidesWrongly = true;
+    }
+
+    boolean decidesWrongly() {
+        return decidesWrongly;
     }
 
     public boolean hasMiscounted() {

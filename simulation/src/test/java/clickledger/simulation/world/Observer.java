@@ -63,7 +63,10 @@ final class Observer implements Replica {
         Object result = replica.apply(index, entry);
         program.checkAlive();
         if (!program.node().hasMiscounted()) {
-            group.applied(index, result);
+            // A node with a planted fault in its decisions has its own answers, until it is mended.
+            if (!program.node().decidesWrongly()) {
+                group.applied(index, result);
+            }
         }
         return result;
     }

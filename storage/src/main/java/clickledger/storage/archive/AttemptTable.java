@@ -26,7 +26,7 @@ final class AttemptTable {
     static final int CLICK_ID = 2;
     private static final int ADVERTISER = 3;
     private static final int AD = 4;
-    private static final int EVENT_TIME = 5;
+    static final int EVENT_TIME = 5;
     private static final int COST = 6;
     private static final int SOURCE = 7;
 

@@ -68,6 +68,11 @@ final class SegmentReader implements ArchivedRows.Reader {
     }
 
     @Override
+    public long eventTimeAt(long position) {
+        return attemptsFile().integer(AttemptTable.EVENT_TIME, attemptsBefore(position));
+    }
+
+    @Override
     public KnownClick clickAt(long position) {
         return AttemptTable.click(attemptsFile(), attemptsBefore(position));
     }

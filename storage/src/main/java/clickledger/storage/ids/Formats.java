@@ -8,12 +8,30 @@ import java.util.Locale;
 /** What the index's stored formats share: names, a version, and big-endian integers. */
 final class Formats {
     static final String PREFIX = "ids-";
+    static final String MENDED_PREFIX = PREFIX + "mended-";
     static final int VERSION = 1;
 
     private Formats() {}
 
     static String locatorName(long segment) {
         return String.format(Locale.ROOT, "%s%010d.locator", PREFIX, segment);
+    }
+
+    /** The name of a segment's locator once it has been mended so many times. */
+    static String locatorName(long segment, int mends) {
+        return mends == 0
+                ? locatorName(segment)
+                : String.format(Locale.ROOT, "%s%010d-%d.locator", MENDED_PREFIX, segment, mends);
+    }
+
+    static int mendsOf(String locatorName) {
+        return locatorName.startsWith(MENDED_PREFIX)
+                ? Integer.parseInt(locatorName, locatorName.lastIndexOf('-') + 1, locatorName.indexOf('.'), 10)
+                : 0;
+    }
+
+    static long segmentOfMended(String locatorName) {
+        return Long.parseLong(locatorName, MENDED_PREFIX.length(), locatorName.lastIndexOf('-'), 10);
     }
 
     static String spillName(long number) {

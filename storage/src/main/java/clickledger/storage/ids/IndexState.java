@@ -19,6 +19,9 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
 
     private static final int FORMAT = 2;
 
+    /** Above a locator's size lies how often it was mended, which gives its name. */
+    private static final int SIZE_BITS = 40;
+
     /** Two segment numbers, in rising order: the first that is kept, and the first in the horizon. */
     record Borders(long firstKept, long firstLive) {}
 
@@ -47,7 +50,7 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
                     in.readUnsigned());
             int newIds = (int) in.readUnsigned();
 
-            segments.add(new Segment(store, archive, info, newIds, readFile(in, Formats.locatorName(number))));
+            segments.add(new Segment(store, archive, info, newIds, readLocator(in, number)));
         }
         return new IndexState(borders, nextPosition, List.copyOf(segments));
     }
@@ -69,14 +72,17 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
             out.writeUnsigned(info.firstStampMs());
             out.writeUnsigned(info.lastStampMs());
             out.writeUnsigned(segment.newIds());
-            out.writeUnsigned(locator.sizeBytes());
+            out.writeUnsigned(locator.sizeBytes() | (long) Formats.mendsOf(locator.name()) << SIZE_BITS);
             out.writeSigned(locator.crc32c());
             named.add(locator);
         }
         return new IdCheckpoint(out.toArray(), List.copyOf(named));
     }
 
-    private static FileRef readFile(ByteReader in, String name) {
-        return new FileRef(name, in.readUnsigned(), (int) in.readSigned());
+    private static FileRef readLocator(ByteReader in, long segment) {
+        long sized = in.readUnsigned();
+        return new FileRef(
+                Formats.locatorName(segment, (int) (sized >>> SIZE_BITS)), sized & ((1L << SIZE_BITS) - 1), (int)
+                        in.readSigned());
     }
 }

@@ -7,6 +7,7 @@ import clickledger.core.io.FileStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,43 @@ final class LocatorFile implements Locator {
     }
 
     static FileRef write(FileStore store, long segment, RowMarks marks, long[] moves) {
+        return write(store, Formats.locatorName(segment), marks, moves);
+    }
+
+    FileRef ref() {
+        return file.ref();
+    }
+
+    /**
+     * Writes a copy in which these rows are the duplicates, and other valid attempts are clicks. Which rows are their ids' latest
+     * stays as it is, and so do the moves: the fingerprint table has taken those in.
+     */
+    FileRef writeWith(BitSet duplicateRows, int rows, FileStore store, String name) {
+        long[] marks = new long[rows];
+        Arrays.fill(marks, RowMarks.VERDICT);
+        LongArrayList moves = new LongArrayList();
+        int[] bounds = bounds(0, 2 << bucketBits);
+        byte[] entries = readEntries(0, bounds[bounds.length - 1]);
+        for (int bucket = 0; bucket < 2 << bucketBits; bucket++) {
+            boolean side = bucket >= 1 << bucketBits;
+            for (int i = bounds[bucket]; i < bounds[bucket + 1]; i++) {
+                long entry = entryAt(entries, i * ENTRY_BYTES);
+                long hash = hashOf(topOfHashes(bucket % (1 << bucketBits)), entry);
+                if (kindOf(entry) == MOVED) {
+                    moves.add(hash | valueOf(entry));
+                } else if (decisionOf(side, kindOf(entry)) == Decision.INVALID) {
+                    marks[valueOf(entry)] = hash | RowMarks.INVALID;
+                } else {
+                    marks[valueOf(entry)] = hash
+                            | (duplicateRows.get(valueOf(entry)) ? RowMarks.DUPLICATE : RowMarks.CLICK)
+                            | (side || kindOf(entry) == REPLACED_CLICK ? RowMarks.REPLACED : 0);
+                }
+            }
+        }
+        return write(store, name, new RowMarks(marks, rows), moves.toLongArray());
+    }
+
+    private static FileRef write(FileStore store, String name, RowMarks marks, long[] moves) {
         long largest = marks.count() - 1L;
         for (long move : moves) {
             largest = Math.max(largest, move & ~IdHash.MASK);
@@ -71,7 +109,7 @@ final class LocatorFile implements Locator {
         int bucketBits = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(largest) - BUCKET_ROW_BITS);
         int[] directory = directoryOf(marks, moves, bucketBits);
         byte[] entries = entriesOf(marks, moves, bucketBits, directory.clone());
-        try (CheckedFile.Writer file = new CheckedFile.Writer(store, Formats.locatorName(segment))) {
+        try (CheckedFile.Writer file = new CheckedFile.Writer(store, name)) {
             Formats.writeInts(file, Formats.VERSION, bucketBits);
             Formats.writeInts(file, directory);
             file.write(entries);
@@ -79,7 +117,7 @@ final class LocatorFile implements Locator {
         }
     }
 
-    /** The rows that are the last valid attempt in the segment of some id with this hash. */
+    /** The rows that are the last valid attempt in the segment of some id with this hash, newest first: a missed duplicate leaves an id two. */
     List<Match> latest(long hash) {
         List<Match> matches = new ArrayList<>();
         byte[] entries = readBucket(HashRange.top(hash, bucketBits));
@@ -89,7 +127,7 @@ final class LocatorFile implements Locator {
                 matches.add(new Match(valueOf(entry), decisionOf(false, kindOf(entry))));
             }
         }
-        return matches;
+        return matches.reversed();
     }
 
     /** Adds the rising rows of the clicks with this hash, and how far back ids with it had their previous attempts. */
@@ -155,8 +193,7 @@ final class LocatorFile implements Locator {
         into.clear(entries, entries * ENTRY_BYTES + Long.BYTES);
         file.read(entriesStart() + (long) bounds[0] * ENTRY_BYTES, into.stored, 0, entries * ENTRY_BYTES);
         for (int i = 0; i < buckets; i++) {
-            long top = (long) (first + i) << 1 << (Long.SIZE - 1 - bucketBits);
-            addBucket(top, bounds[i] - bounds[0], bounds[i + 1] - bounds[0], into);
+            addBucket(topOfHashes(first + i), bounds[i] - bounds[0], bounds[i + 1] - bounds[0], into);
         }
         if (range.depth() > bucketBits) {
             into.keepOnly(range);
@@ -167,7 +204,7 @@ final class LocatorFile implements Locator {
         int count = into.count;
         for (int i = from; i < to; i++) {
             long entry = Words.get(into.stored, i * ENTRY_BYTES) & ENTRY_MASK;
-            long hash = topOfHashes | (entry >>> (valueBits() + KIND_BITS) << IdHash.SPARE_BITS);
+            long hash = hashOf(topOfHashes, entry);
             if (kindOf(entry) <= LATEST_DUPLICATE) {
                 into.present[count++] = hash;
             } else if (kindOf(entry) == MOVED) {
@@ -234,6 +271,14 @@ final class LocatorFile implements Locator {
 
     private static long entryAt(byte[] entries, int at) {
         return Words.get(entries, at, at + ENTRY_BYTES);
+    }
+
+    private long topOfHashes(int bucket) {
+        return (long) bucket << 1 << (Long.SIZE - 1 - bucketBits);
+    }
+
+    private long hashOf(long topOfHashes, long entry) {
+        return topOfHashes | (entry >>> (valueBits() + KIND_BITS) << IdHash.SPARE_BITS);
     }
 
     private boolean hasHash(long entry, long hash) {

@@ -3,6 +3,7 @@ package clickledger.storage.ids;
 import static java.util.Objects.requireNonNull;
 
 import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.DecidedSegment;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.KnownClick;
@@ -13,14 +14,16 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClickIds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A rolled segment. Its rows are in memory until the archive holds them, and its locator leads to them there. The loop
- * moves it on; any thread may write or read it, and always finds the same content.
+ * moves it on; any thread may write or read it, and always finds the same rows.
  */
-final class Segment implements RawSegment {
+final class Segment implements RawSegment, DecidedSegment {
     private final FileStore store;
     private final ArchivedRows archive;
     private final SegmentInfo info;
@@ -66,7 +69,9 @@ final class Segment implements RawSegment {
     /** Writes it first, if need be. */
     LocatorFile locatorFile() {
         LocatorFile open = openLocator;
-        return open != null ? open : new LocatorFile(new CheckedFile(store, writeLocator()), false);
+        return open != null && open.ref().equals(locatorRef)
+                ? open
+                : new LocatorFile(new CheckedFile(store, writeLocator()), false);
     }
 
     /** Null once the rows are read from the archive. */
@@ -166,6 +171,46 @@ final class Segment implements RawSegment {
         }
     }
 
+    @Override
+    public boolean isMended() {
+        FileRef written = locatorRef;
+        return written != null && Formats.mendsOf(written.name()) > 0;
+    }
+
+    @Override
+    public BitSet duplicateRows() {
+        @Nullable Decision[] decisions = locatorFile().decisions(0, info.attempts() + info.verdicts());
+        BitSet rows = new BitSet();
+        for (int row = 0; row < decisions.length; row++) {
+            if (decisions[row] == Decision.DUPLICATE) {
+                rows.set(row);
+            }
+        }
+        return rows;
+    }
+
+    @Override
+    public LongUnaryOperator eventTimes() {
+        BufferedRows inMemory = rows();
+        return inMemory == null
+                ? archived()::eventTimeAt
+                : position -> inMemory.attemptAt((int) (position - info.firstPosition()))
+                        .eventTimeMs();
+    }
+
+    @Override
+    public Runnable mend(BitSet duplicateRows) {
+        LocatorFile wrong = locatorFile();
+        String name =
+                Formats.locatorName(info.number(), Formats.mendsOf(wrong.ref().name()) + 1);
+        FileRef mended = wrong.writeWith(duplicateRows, info.attempts() + info.verdicts(), store, name);
+        return () -> {
+            // The rows in memory carry the old decisions.
+            dropBuffer();
+            locatorRef = mended;
+        };
+    }
+
     long bufferBytes() {
         SegmentBuffer inMemory = buffer;
         return inMemory == null ? 0 : inMemory.memoryBytes();
@@ -210,7 +255,7 @@ final class Segment implements RawSegment {
 
     private LocatorFile residentLocator() {
         LocatorFile open = openLocator;
-        if (open == null) {
+        if (open == null || !open.ref().equals(locatorRef)) {
             open = new LocatorFile(new CheckedFile(store, writeLocator()), true);
             openLocator = open;
         }

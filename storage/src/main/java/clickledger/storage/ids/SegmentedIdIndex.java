@@ -1,6 +1,7 @@
 package clickledger.storage.ids;
 
 import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.DecidedSegment;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.clicks.ids.IdHistory;
@@ -216,12 +217,21 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public void checkpointSaved(IdCheckpoint checkpoint) {
-        segments.saved(IndexState.firstKeptOf(checkpoint.state()));
+        segments.saved(IndexState.firstKeptOf(checkpoint.state()), checkpoint.files());
     }
 
     @Override
     public IdHistory history() {
         return new SegmentHistory(hash, archive, segments.rolled(), segments.open());
+    }
+
+    @Override
+    public List<DecidedSegment> segments(long fromMs, long toMs) {
+        return segments.rolled().stream()
+                .filter(segment ->
+                        segment.info().lastStampMs() >= fromMs && segment.info().firstStampMs() < toMs)
+                .map(DecidedSegment.class::cast)
+                .toList();
     }
 
     @Override

@@ -99,12 +99,34 @@ final class Segments {
         while (!leads.isEmpty()) {
             leads.unstableSort(null);
             long next = leads.popLong();
-            if (next >= firstKept && next < asked) {
+            if (next < firstKept) {
+                return null;
+            }
+            if (next < asked) {
                 asked = next;
                 KnownClick click = kept.get((int) (next - firstKept)).latestClick(hash, clickId, leads);
                 if (click != null) {
                     return click;
                 }
+            }
+        }
+        return clickWithoutLeads(kept.subList(0, (int) (number - firstKept) + 1), hash, clickId);
+    }
+
+    /** A duplicate that the leader missed has no move, even once it is mended. So this asks each segment within its horizon. */
+    private static @Nullable KnownClick clickWithoutLeads(List<Segment> kept, long hash, String clickId) {
+        long oldestMs = Long.MIN_VALUE;
+        for (Segment segment : kept.reversed()) {
+            if (segment.info().lastStampMs() < oldestMs) {
+                break;
+            }
+            KnownClick click = segment.latestClick(hash, clickId, new LongArrayList());
+            if (click != null) {
+                return click;
+            }
+            if (oldestMs == Long.MIN_VALUE
+                    || !segment.locatorFile().latest(hash).isEmpty()) {
+                oldestMs = segment.info().firstStampMs() - ClickRules.HORIZON_MS;
             }
         }
         return null;
@@ -148,7 +170,22 @@ final class Segments {
         return new IndexState(new IndexState.Borders(firstKept, firstLive), open.nextPosition(), rolled);
     }
 
-    void saved(long firstInCheckpoint) {
+    void saved(long firstInCheckpoint, List<FileRef> locators) {
+        for (String mended : store.listWorkingFiles(Formats.MENDED_PREFIX)) {
+            long number = Formats.segmentOfMended(mended);
+            int index = (int) (number - firstInCheckpoint);
+            int savedMends = index < 0
+                    ? Integer.MAX_VALUE
+                    : index < locators.size()
+                            ? Formats.mendsOf(locators.get(index).name())
+                            : 0;
+            if (Formats.mendsOf(mended) < savedMends) {
+                store.delete(mended);
+            }
+            if (savedMends > 0) {
+                store.listWorkingFiles(Formats.locatorName(number)).forEach(store::delete);
+            }
+        }
 
         for (; firstSaved < firstInCheckpoint; firstSaved++) {
             store.delete(Formats.locatorName(firstSaved));

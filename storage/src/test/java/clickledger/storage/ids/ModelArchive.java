@@ -97,6 +97,11 @@ final class ModelArchive implements ArchivedRows {
         }
 
         @Override
+        public long eventTimeAt(long position) {
+            return attemptAt(position).attempt().eventTimeMs();
+        }
+
+        @Override
         public long stampAt(long position) {
             return attemptAt(position).stampMs();
         }

@@ -109,7 +109,8 @@ final class BilledDays {
                 List.of(),
                 0L,
                 0L,
-                List.of());
+                List.of(),
+                null);
         Recounting.Result recount = new Recounting.Result(sums.partitions(), closed.priorPeriod(), 0, 0, 0, 0, noFiles);
         previous = Seals.of(spec, period, List.of(recount), List.of(hashed), List.of(), previous);
         control.apply(new ControlContext.Entry("periods", previous));

@@ -37,6 +37,8 @@ public interface ArchivedRows {
 
         long stampAt(long position);
 
+        long eventTimeAt(long position);
+
         /** The attempt taken as a click that has had no duplicate. */
         KnownClick clickAt(long position);
 

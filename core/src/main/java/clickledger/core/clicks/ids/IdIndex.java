@@ -107,6 +107,9 @@ public interface IdIndex extends AutoCloseable {
     /** A view of everything stored so far, the open segment included. It is cheap to take. */
     IdHistory history();
 
+    /** The rolled segments that have a row stamped from {@code fromMs} to before {@code toMs}, in order. */
+    List<DecidedSegment> segments(long fromMs, long toMs);
+
     /** The memory that the table and the segments take now. */
     long memoryBytes();
 

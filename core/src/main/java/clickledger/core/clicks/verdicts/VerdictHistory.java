@@ -43,6 +43,13 @@ final class VerdictHistory {
         return keys.computeIfAbsent(id, _ -> new VerdictKey());
     }
 
+    ItemStatus add(VerdictKey key, Verdict verdict, Moment now, List<Candidate> candidates, VoidChanges changes) {
+        return switch (verdict.action()) {
+            case VOID -> addVoid(key, verdict, now, candidates, changes);
+            case RETRACT -> addRetraction(key, verdict, now, changes);
+        };
+    }
+
     ItemStatus addVoid(VerdictKey key, Verdict verdict, Moment now, List<Candidate> candidates, VoidChanges changes) {
         if (isHeld(key.lastVoidMs, verdict, now)) {
             return tell(now, repeatVoid(key, verdict, now.stampMs()), false);
@@ -146,9 +153,7 @@ final class VerdictHistory {
 
     /** Forgets what no rule or reader can ask for any more, and gives up the keys that are to be stored apart. */
     Map<UUID, VerdictKey> shedKeys(long stampMs) {
-        keys.values().removeIf(key -> !key.holdsVoidAt(stampMs) && !key.holdsRetractionAt(stampMs));
-        standing.keySet().removeIf(click -> stampMs - click.eventTimeMs() > KEPT_MS);
-        told.removeIf(verdict -> stampMs - verdict.stored().stampMs() > KEPT_MS);
+        forget(stampMs);
         if (keys.size() <= MAX_IDLE_KEYS) {
             return Map.of();
         }
@@ -161,6 +166,42 @@ final class VerdictHistory {
             shedMs = stampMs;
         }
         return shed;
+    }
+
+    VerdictStory story() {
+        return new VerdictStory(List.copyOf(told), List.copyOf(standing.keySet()));
+    }
+
+    /** Whether no verdict is missing from {@link #told} for lack of room. */
+    boolean tellsAll() {
+        return told.size() < MAX_TOLD / 2;
+    }
+
+    /** If not all are told, it goes by stamps, and then may say so of one just before. */
+    boolean hasVerdictSince(Moment since) {
+        return told.stream().anyMatch(verdict -> verdict.stored().position() >= since.position())
+                || (!tellsAll()
+                        && (shedMs >= since.stampMs()
+                                || keys.values().stream()
+                                        .anyMatch(key ->
+                                                Math.max(key.lastVoidMs, key.lastRetractionMs) >= since.stampMs())));
+    }
+
+    /** Compares a history that has all its keys with a stored one, which may have shed some. Both forget what is too old. */
+    boolean agreesWith(VerdictHistory stored, long stampMs) {
+        forget(stampMs);
+        stored.forget(stampMs);
+        return told.equals(stored.told)
+                && standing.equals(stored.standing)
+                && (stored.shedMs != VerdictKey.NEVER || keys.size() == stored.keys.size())
+                && stored.keys.entrySet().stream()
+                        .allMatch(key -> key.getValue().actsLike(keys.get(key.getKey()), stampMs));
+    }
+
+    private void forget(long stampMs) {
+        keys.values().removeIf(key -> !key.holdsVoidAt(stampMs) && !key.holdsRetractionAt(stampMs));
+        standing.keySet().removeIf(click -> stampMs - click.eventTimeMs() > KEPT_MS);
+        told.removeIf(verdict -> stampMs - verdict.stored().stampMs() > KEPT_MS);
     }
 
     private static boolean isHeld(long lastMs, Verdict verdict, Moment now) {

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.ClickRules;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -64,5 +67,20 @@ final class VerdictKey {
 
     boolean isRetractableAt(long stampMs) {
         return stampMs - voidMs <= ClickRules.VERDICT_REACH_MS;
+    }
+
+    /** Whether later rows would meet the same in both. */
+    boolean actsLike(@Nullable VerdictKey other, long stampMs) {
+        return other != null && effectsAt(stampMs).equals(other.effectsAt(stampMs));
+    }
+
+    private List<@Nullable Object> effectsAt(long stampMs) {
+        List<@Nullable Object> effects =
+                new ArrayList<>(List.of(holdsRetractionAt(stampMs) ? lastRetractionMs : NEVER));
+        if (holdsVoidAt(stampMs)) {
+            effects.addAll(Arrays.asList(lastVoidMs, voidMs, voidPosition, eventTimeMs, advertiserId, state));
+            effects.add(state == State.STANDING || isWaitingAt(stampMs) ? click : null);
+        }
+        return effects;
     }
 }

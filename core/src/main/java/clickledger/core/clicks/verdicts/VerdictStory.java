@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,21 @@ public record VerdictStory(List<ToldVerdict> verdicts, List<Charge> voidClicks) 
 
     public boolean isVoid(long eventTimeMs) {
         return voidClicks.stream().anyMatch(click -> click.eventTimeMs() == eventTimeMs);
+    }
+
+    /** Whether verdicts that changed a click may be missing, for lack of room. */
+    public boolean isCutShort() {
+        return verdicts.size() >= VerdictHistory.MAX_TOLD;
+    }
+
+    /** Whether the void clicks are those on which the verdicts leave a void. */
+    public boolean addsUp() {
+        return verdicts.stream()
+                .filter(told -> told.withdrawn() == null)
+                .map(ToldVerdict::click)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet())
+                .equals(Set.copyOf(voidClicks));
     }
 
     /** The clicks that a void has stood on, oldest void first, also those whose attempts are no longer kept. */

@@ -3,6 +3,7 @@ package clickledger.core.clicks.verdicts;
 import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
@@ -24,7 +25,7 @@ public final class Verdicts {
 
     /** A history while it is decoded. */
     private static final class Open {
-        final VerdictHistory history;
+        VerdictHistory history;
         final long storedWaitingSinceMs;
         boolean changed;
 
@@ -79,12 +80,19 @@ public final class Verdicts {
     public ItemStatus add(Verdict verdict, Moment now, List<Candidate> candidates) {
         Open id = open(verdict.clickId(), now.stampMs());
         id.changed = true;
-        VerdictHistory history = id.history;
-        VerdictKey key = key(history, verdict, now.stampMs());
-        return switch (verdict.action()) {
-            case VOID -> history.addVoid(key, verdict, now, candidates, changes);
-            case RETRACT -> history.addRetraction(key, verdict, now, changes);
-        };
+        return id.history.add(key(id.history, verdict, now.stampMs()), verdict, now, candidates, changes);
+    }
+
+    /** Puts a history in place of the stored one. The ledger hears nothing, since each period's recount corrects it. */
+    public void replace(Rejudged right, long stampMs) {
+        Open id = open(right.clickId(), stampMs);
+        id.history = HistoryCodec.decode(right.history(), stampMs);
+        id.changed = true;
+        commit(stampMs);
+    }
+
+    public Rejudging rejudging(IdHistory rows, Moment now) {
+        return new Rejudging(rows, store.reader(), now);
     }
 
     /** Stores what {@link #add} changed. Call it before any other method. */
@@ -113,10 +121,7 @@ public final class Verdicts {
     /** Gives the story of a click id on any thread, as it is now or later. */
     public Function<String, VerdictStory> reader(long stampMs) {
         VerdictStore.Reader reader = store.reader();
-        return clickId -> {
-            VerdictHistory history = HistoryCodec.decode(reader.get(clickId), stampMs);
-            return new VerdictStory(List.copyOf(history.told), List.copyOf(history.standing.keySet()));
-        };
+        return clickId -> HistoryCodec.decode(reader.get(clickId), stampMs).story();
     }
 
     private void addAttempt(AttemptColumns rows, int row, ItemStatus status, Moment now) {

@@ -1,0 +1,180 @@
+package clickledger.core.clicks.verdicts;
+
+import static clickledger.core.model.ClickRules.HORIZON_MS;
+import static clickledger.core.model.ClickRules.MAX_AGE_MS;
+import static clickledger.core.model.ClickRules.MAX_AHEAD_MS;
+import static clickledger.core.model.ClickRules.VOID_WAIT_MS;
+
+import clickledger.core.clicks.ids.Decision;
+import clickledger.core.clicks.ids.IdHistory;
+import clickledger.core.clicks.ids.IdHistory.ClickKey;
+import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one id's history again from its verdicts and attempts. It finds each void's click among the attempts themselves, and
+ * so shares no lookup with the leader that may have got it wrong. Its memory doesn't grow with the attempts.
+ */
+final class IdReplay {
+    private final String clickId;
+    private final IdHistory attempts;
+    private final long oldestKeptMs;
+    private final Deque<VerdictRow> verdicts;
+    private final Map<Long, ToldVerdict> told = new HashMap<>();
+    private final VerdictHistory history = new VerdictHistory();
+
+    /** By a void's position, the candidates that need no search. */
+    private final Map<Long, List<Candidate>> settled = new HashMap<>();
+
+    private final List<ClickSpan> spans = new ArrayList<>();
+    private long lastAttemptMs = VerdictKey.NEVER;
+
+    /** @param verdicts in the order of the log */
+    IdReplay(
+            String clickId,
+            Collection<VerdictRow> verdicts,
+            VerdictHistory stored,
+            IdHistory attempts,
+            long oldestKeptMs) {
+        this.clickId = clickId;
+        this.verdicts = new ArrayDeque<>(verdicts);
+        this.attempts = attempts;
+        this.oldestKeptMs = oldestKeptMs;
+        stored.told.forEach(verdict -> told.put(verdict.stored().position(), verdict));
+    }
+
+    /** Nearly every void's time is its click's own, and such a click is quick to find. */
+    Stream<ClickKey> likelyClicks() {
+        return voids().map(row -> row.verdict().eventTimeMs())
+                .filter(Objects::nonNull)
+                .distinct()
+                .map(timeMs -> new ClickKey(clickId, timeMs));
+    }
+
+    /** The attempts that the other voids need. They must be given in order, before {@link #finish}. */
+    List<StampRange> seekers(Map<ClickKey, StoredAttempt> likelyClicks) {
+        List<StampRange> needed = new ArrayList<>();
+        voids().forEach(row -> {
+            Long timeMs = row.verdict().eventTimeMs();
+            List<Candidate> known = known(row, timeMs == null ? null : likelyClicks.get(new ClickKey(clickId, timeMs)));
+            if (known != null) {
+                settled.put(row.position(), known);
+            }
+            if (known == null) {
+                needed.add(range(row.stampMs() - HORIZON_MS, row.stampMs() + VOID_WAIT_MS));
+            }
+            if (known == null && timeMs != null && timeMs - HORIZON_MS - MAX_AHEAD_MS <= row.stampMs()) {
+                needed.add(range(
+                        timeMs - HORIZON_MS - MAX_AHEAD_MS, Math.min(timeMs + HORIZON_MS + MAX_AGE_MS, row.stampMs())));
+            }
+        });
+        needed.sort(Comparator.comparingLong(StampRange::fromMs));
+        List<StampRange> disjoint = new ArrayList<>();
+        for (StampRange next : needed) {
+            StampRange last =
+                    disjoint.isEmpty() || disjoint.getLast().toMs() < next.fromMs() ? next : disjoint.removeLast();
+            disjoint.add(range(last.fromMs(), Math.max(last.toMs(), next.toMs())));
+        }
+        return disjoint;
+    }
+
+    VerdictHistory finish() {
+        judgeBefore(Long.MAX_VALUE);
+        return history;
+    }
+
+    private Stream<VerdictRow> voids() {
+        return verdicts.stream().filter(row -> row.verdict().action() == Verdict.Action.VOID);
+    }
+
+    private StampRange range(long fromMs, long toMs) {
+        return new StampRange(clickId, fromMs, toMs, this::take);
+    }
+
+    /** Null if it takes a search. Where that could need rows that have left the index, the stored outcome is believed. */
+    private @Nullable List<Candidate> known(VerdictRow row, @Nullable StoredAttempt exact) {
+        if (exact != null
+                && exact.position() < row.position()
+                && Candidate.mayName(row.stampMs(), row.verdict().advertiserId(), Charge.of(exact.attempt()))) {
+            return List.of(new Candidate(Charge.of(exact.attempt()), 0));
+        }
+        ToldVerdict before = told.get(row.position());
+        if (before == null) {
+            return null;
+        }
+        if (before.click() != null) {
+            return before.click().eventTimeMs() - MAX_AHEAD_MS < oldestKeptMs
+                    ? List.of(new Candidate(before.click(), 0))
+                    : null;
+        }
+        long timeMs =
+                Math.min(row.stampMs(), Objects.requireNonNullElse(row.verdict().eventTimeMs(), row.stampMs()));
+        if (timeMs - 2 * HORIZON_MS >= oldestKeptMs) {
+            return null;
+        }
+        // Any two clicks at one distance are rejected alike.
+        Candidate tied = new Candidate(
+                new Charge(Objects.requireNonNullElse(row.verdict().advertiserId(), 0L), 0, row.stampMs(), 0), 0);
+        return before.status() == ItemStatus.AMBIGUOUS ? List.of(tied, tied) : null;
+    }
+
+    private void take(StoredAttempt stored) {
+        if (stored.decision() == Decision.INVALID) {
+            return;
+        }
+        judgeBefore(stored.position());
+        boolean isClick = stored.decision() == Decision.CLICK;
+        boolean followsGap = stored.stampMs() - lastAttemptMs > HORIZON_MS;
+        StoredAttempt click = isClick ? stored : followsGap ? attempts.clickOf(stored) : null;
+        if (click != null && (spans.isEmpty() || !spans.getLast().click().equals(Charge.of(click.attempt())))) {
+            spans.add(new ClickSpan(Charge.of(click.attempt()), click.stampMs()));
+        }
+        if (!spans.isEmpty()) {
+            spans.add(spans.removeLast().with(stored.attempt().eventTimeMs(), stored.stampMs()));
+        }
+        lastAttemptMs = stored.stampMs();
+        history.addAttempt(
+                Charge.of(stored.attempt()),
+                isClick,
+                new Moment(stored.position(), stored.stampMs()),
+                VoidChanges.UNHEARD);
+    }
+
+    private void judgeBefore(long position) {
+        while (!verdicts.isEmpty() && verdicts.getFirst().position() < position) {
+            VerdictRow row = verdicts.removeFirst();
+            List<Candidate> known = settled.get(row.position());
+            history.add(
+                    history.key(VerdictKey.idOf(row.verdict().verdictId())),
+                    row.verdict(),
+                    new Moment(row.position(), row.stampMs()),
+                    known != null ? known : candidates(row),
+                    VoidChanges.UNHEARD);
+        }
+    }
+
+    private List<Candidate> candidates(VerdictRow row) {
+        Long timeMs = row.verdict().rulesVersion() == 1 ? null : row.verdict().eventTimeMs();
+        List<Candidate> candidates = new ArrayList<>();
+        for (ClickSpan span : spans) {
+            boolean isLatest = row.stampMs() - span.lastStampMs() <= HORIZON_MS;
+            if (isLatest || (timeMs != null && span.distanceMs(timeMs) <= HORIZON_MS)) {
+                candidates.add(new Candidate(span.click(), timeMs == null ? 0 : span.distanceMs(timeMs)));
+            }
+        }
+        return candidates;
+    }
+}

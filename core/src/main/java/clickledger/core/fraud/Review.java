@@ -1,0 +1,165 @@
+package clickledger.core.fraud;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.ids.IdHistory.ClickKey;
+import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.explain.Search;
+import clickledger.core.explain.Search.Burst;
+import clickledger.core.fraud.Rule.Outcome;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClickRules;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes over a rule's work again after clicks were mended: it finds the clicks that the rule should have voided, and its voids
+ * that it should not have given. One click more or less can take a burst past the limit or back, so it goes over all that the
+ * rule has passed. Nothing of it is logged but the voids, and a new leader starts it again.
+ */
+final class Review {
+    /** How often a rule was told to review its work, and the latest period that was mended. */
+    record Asked(long times, int period) {}
+
+    /** What one step found on each shard. */
+    record Found(List<List<Attempt>> clicks, List<List<VerdictRow>> surplusVoids) {}
+
+    private static final int ROWS_A_STEP = 10_000;
+
+    private final ClickLogs logs;
+    private final Rule rule;
+    private final Asked asked;
+    private final List<Long> clicksAt;
+    private final List<Long> clicksEnd;
+    private final List<Long> voidsAt;
+    private final List<Long> voidsEnd;
+    private final ClickFilter filter;
+
+    /** A retraction is for good. So it waits until its minute can gain no click, and all of those are checked. */
+    private final long settledBeforeMs;
+
+    /** Null for a rule with no limit. */
+    private @Nullable Set<Burst> offenders;
+
+    private long clicks;
+    private BigInteger costMicros = BigInteger.ZERO;
+
+    private Review(ClickLogs logs, RuleTable.Stored stored, Asked asked, List<Search.End> ends) {
+        this.logs = logs;
+        this.asked = asked;
+        rule = stored.rule();
+        settledBeforeMs = ClickRules.windowStartMs(
+                logs.context().spec().calendar().cutMs(asked.period()) - ClickRules.MAX_AGE_MS);
+        clicksAt = new ArrayList<>(logs.starts());
+        clicksEnd = stored.work().pass().end();
+        voidsEnd = ClickLogs.positions(ends);
+        voidsAt = new ArrayList<>(
+                stored.work().voidsFrom().isEmpty() ? voidsEnd : stored.work().voidsFrom());
+        long nowMs = ends.stream().mapToLong(Search.End::stampMs).max().orElseThrow();
+        filter = rule.terms().filter().within(ClickRules.windowStartMs(nowMs - Sweep.VOID_REACH_MS), Long.MAX_VALUE);
+    }
+
+    /** The rule's logged pass must be complete, and its voids stored. It fails while a shard's leader has not checked the period. */
+    static CompletableFuture<Review> begin(ClickLogs unchecked, RuleTable.Stored stored, Asked asked) {
+        ClickLogs logs = unchecked.afterCheckOf(asked.period());
+        return logs.ends().thenCompose(ends -> new Review(logs, stored, asked, ends).findOffenders());
+    }
+
+    Asked asked() {
+        return asked;
+    }
+
+    boolean isComplete() {
+        return clicksAt.equals(clicksEnd) && voidsAt.equals(voidsEnd);
+    }
+
+    /** The rule's figures, counted afresh, unless some of its clicks were too old to be seen. */
+    Outcome counted(Outcome before) {
+        return filter.equals(rule.terms().filter())
+                ? new Outcome(before.state(), clicks, costMicros, before.checkedThroughMs(), null)
+                : before;
+    }
+
+    /** The clicks are all that the rule wants, whether they have its void or not. */
+    CompletableFuture<Found> step() {
+        return logs.each(this::wantedClicks)
+                .thenCompose(wanted -> logs.each(this::surplusVoids).thenApply(surplus -> new Found(wanted, surplus)));
+    }
+
+    private CompletableFuture<Review> findOffenders() {
+        Integer limit = rule.terms().maxClicksPerMinute();
+        return limit == null
+                ? completedFuture(this)
+                : new BurstCounter(logs, limit)
+                        .offenders(filter, logs.starts(), clicksEnd)
+                        .thenApply(found -> {
+                            offenders = found.keySet();
+                            return this;
+                        });
+    }
+
+    private CompletableFuture<List<Attempt>> wantedClicks(int shard) {
+        long end = clicksEnd.get(shard);
+        if (clicksAt.get(shard) == end) {
+            return completedFuture(List.of());
+        }
+        int[] buckets = offenders == null ? null : BurstCounter.bucketsOf(offenders);
+        return logs.ask(shard, new Search.SelectClicks(filter, buckets, clicksAt.get(shard), end, rowsAShard()))
+                .thenApply(found -> {
+                    clicksAt.set(shard, found.nextPosition());
+                    List<Attempt> wanted = found.attempts().stream()
+                            .map(StoredAttempt::attempt)
+                            .filter(this::isWanted)
+                            .toList();
+                    clicks += wanted.size();
+                    costMicros = costMicros.add(BigInteger.valueOf(
+                            wanted.stream().mapToLong(Attempt::costMicros).sum()));
+                    return wanted;
+                });
+    }
+
+    private CompletableFuture<List<VerdictRow>> surplusVoids(int shard) {
+        long end = voidsEnd.get(shard);
+        if (voidsAt.get(shard) == end) {
+            return completedFuture(List.of());
+        }
+        return logs.ask(shard, new Search.SelectVerdicts(rule.author(), voidsAt.get(shard), end, rowsAShard()))
+                .thenCompose(found -> {
+                    voidsAt.set(shard, found.nextPosition());
+                    Map<ClickKey, VerdictRow> voids = new LinkedHashMap<>();
+                    for (VerdictRow row : found.verdicts()) {
+                        Long timeMs = row.verdict().eventTimeMs();
+                        if (timeMs != null && filter.matchesTime(timeMs) && timeMs < settledBeforeMs) {
+                            voids.put(new ClickKey(row.verdict().clickId(), timeMs), row);
+                        }
+                    }
+                    return logs.ask(shard, new Search.FindClicks(List.copyOf(voids.keySet())))
+                            .thenApply(named -> {
+                                named.clicks().stream()
+                                        .filter(this::isWanted)
+                                        .forEach(click ->
+                                                voids.remove(new ClickKey(click.clickId(), click.eventTimeMs())));
+                                return List.copyOf(voids.values());
+                            });
+                });
+    }
+
+    private boolean isWanted(Attempt click) {
+        return filter.matchesAdvertiser(click.advertiserId())
+                && filter.matchesAd(click.adId())
+                && (filter.source() == null || filter.source().equals(click.source()))
+                && (offenders == null || offenders.contains(Burst.of(click)));
+    }
+
+    private int rowsAShard() {
+        return ROWS_A_STEP / Math.max(2, clicksEnd.size());
+    }
+}

@@ -1,0 +1,142 @@
+package clickledger.core.mending;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.clicks.verdicts.Moment;
+import clickledger.core.clicks.verdicts.Rejudged;
+import clickledger.core.clicks.verdicts.Rejudging;
+import clickledger.core.replica.Derived;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.ReplicaContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Judges all the verdicts of some ids again, and has the leader log the histories that come out otherwise. */
+final class HistoryMender {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryMender.class);
+
+    /** Bounds the memory of a batch, and the size of a log entry. */
+    private static final int MAX_VERDICTS = 50_000;
+
+    /** The leader reads as many on its loop. */
+    private static final int HISTORIES_AN_ENTRY = 500;
+
+    /** For ids that gain rows while they are judged. */
+    private static final int TRIES = 5;
+
+    private static final long TIMEOUT_MS = 10_000;
+    private static final long APPLY_POLL_MS = 100;
+
+    private final ReplicaContext context;
+    private final Mendable shard;
+    private final Billed billed;
+    private final CheckSteps steps;
+    private final VerdictPages pages;
+
+    HistoryMender(ReplicaContext context, Mendable shard, Billed billed) {
+        this.context = context;
+        this.shard = shard;
+        this.billed = billed;
+        steps = new CheckSteps(context.loop());
+        pages = new VerdictPages(shard, steps);
+    }
+
+    /** Completes once this replica has applied the new histories. */
+    CompletableFuture<Done> mend(List<String> clickIds) {
+        return mend(clickIds, TRIES);
+    }
+
+    private CompletableFuture<Done> mend(List<String> clickIds, int triesLeft) {
+        if (clickIds.isEmpty()) {
+            return completedFuture(Done.DONE);
+        }
+        if (triesLeft == 0) {
+            LOG.error(
+                    "{} ids of {} gain rows too fast for their verdicts to be judged again",
+                    clickIds.size(),
+                    context.shard());
+            return completedFuture(Done.DONE);
+        }
+        Set<String> wanted = Set.copyOf(clickIds);
+        List<VerdictRow> rows = new ArrayList<>();
+        long scannedTo = shard.rejudging().now().position();
+        return gather(wanted, 0, scannedTo, rows).thenCompose(_ -> {
+            // The long scan is over. What came meanwhile is little, so this moment is still recent when the leader
+            // hears of it.
+            Rejudging moment = shard.rejudging();
+            return gather(wanted, scannedTo, moment.now().position(), rows)
+                    .thenCompose(_ -> rows.size() > MAX_VERDICTS
+                            ? mendByHalves(clickIds, rows, triesLeft)
+                            : steps.read(() -> moment.differing(rows))
+                                    .thenCompose(right -> store(right, moment.now()))
+                                    .thenCompose(outdated -> mend(outdated, triesLeft - 1)));
+        });
+    }
+
+    private CompletableFuture<Done> gather(
+            Set<String> clickIds, long fromPosition, long endPosition, List<VerdictRow> into) {
+        return pages.each(fromPosition, endPosition, (_, page) -> {
+            if (into.size() <= MAX_VERDICTS) {
+                page.stream()
+                        .filter(row -> clickIds.contains(row.verdict().clickId()))
+                        .forEachOrdered(into::add);
+            }
+            return completedFuture(Done.DONE);
+        });
+    }
+
+    private CompletableFuture<Done> mendByHalves(List<String> clickIds, List<VerdictRow> tooMany, int triesLeft) {
+        tooMany.clear();
+        if (clickIds.size() == 1) {
+            LOG.warn("An id of {} has over {} verdicts, which are not judged again", context.shard(), MAX_VERDICTS);
+            return completedFuture(Done.DONE);
+        }
+        int half = clickIds.size() / 2;
+        return mend(clickIds.subList(0, half), triesLeft)
+                .thenCompose(_ -> mend(clickIds.subList(half, clickIds.size()), triesLeft));
+    }
+
+    /** Gives the ids that the leader found outdated. */
+    private CompletableFuture<List<String>> store(List<Rejudged> histories, Moment asOf) {
+        List<String> outdated = new ArrayList<>();
+        List<List<Rejudged>> entries = histories.stream()
+                .gather(Gatherers.windowFixed(HISTORIES_AN_ENTRY))
+                .toList();
+        return steps.inTurn(
+                        entries,
+                        some -> context.shards()
+                                .callLeader(context.shard(), new StoreHistories(asOf, some), TIMEOUT_MS)
+                                .thenCompose(logged -> {
+                                    outdated.addAll(logged.outdated());
+                                    report(some.stream()
+                                            .filter(right -> right.showsFault()
+                                                    && !logged.outdated().contains(right.clickId()))
+                                            .count());
+                                    return applied(logged.index());
+                                }))
+                .thenApply(_ -> outdated);
+    }
+
+    private void report(long ids) {
+        if (ids > 0) {
+            context.mended(
+                    Derived.DECISION,
+                    "after the recount of " + billed.name() + ", the verdicts on " + ids
+                            + " ids were judged otherwise");
+        }
+    }
+
+    private CompletableFuture<Done> applied(long index) {
+        return steps.repeat(() -> {
+            CompletableFuture<Boolean> isBehind = new CompletableFuture<>();
+            context.loop().schedule(APPLY_POLL_MS, () -> isBehind.complete(shard.appliedIndex() < index));
+            return isBehind;
+        });
+    }
+}

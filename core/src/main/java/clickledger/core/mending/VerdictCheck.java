@@ -1,0 +1,87 @@
+package clickledger.core.mending;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import clickledger.core.clicks.ids.DecidedSegment;
+import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.clicks.verdicts.Rejudging;
+import clickledger.core.model.ClickRules;
+import clickledger.core.replica.ReplicaContext;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * Compares what a replica's verdict histories say of one period with the recount. If they differ, it looks for the wrong ones, first
+ * quickly and then thoroughly.
+ */
+final class VerdictCheck {
+    private static final int SUSPECTS_A_BATCH = 10_000;
+
+    private final Mendable shard;
+    private final Billed billed;
+    private final CheckSteps steps;
+    private final VerdictPages pages;
+    private final HistoryMender mender;
+    private final long firstPosition;
+    private final long cutPosition;
+    private VoidsDigest digest = VoidsDigest.ZERO;
+
+    VerdictCheck(ReplicaContext context, Mendable shard, Billed billed) {
+        this.shard = shard;
+        this.billed = billed;
+        steps = new CheckSteps(context.loop());
+        pages = new VerdictPages(shard, steps);
+        mender = new HistoryMender(context, shard, billed);
+        List<DecidedSegment> segments = shard.segments(billed.firstStampMs() - ClickRules.VOID_WAIT_MS, billed.cutMs());
+        firstPosition = segments.isEmpty() ? 0 : segments.getFirst().info().firstPosition();
+        cutPosition = segments.isEmpty() ? 0 : segments.getLast().info().endPosition();
+    }
+
+    /**
+     * Tells whether the histories agree with the recount in the end, as far as they can show it.
+     *
+     * @param clicksChanged then verdicts since the cut may have been misled too, which no digest shows yet
+     */
+    CompletableFuture<Boolean> run(long recounted, boolean clicksChanged) {
+        return (clicksChanged ? completedFuture(false) : agrees(recounted))
+                .thenCompose(agrees -> agrees ? completedFuture(true) : mend(Rejudging::suspects, recounted))
+                .thenCompose(agrees -> agrees || !digest.isWhole()
+                        ? completedFuture(true)
+                        : mend((_, rows) -> idsOf(rows), recounted));
+    }
+
+    private CompletableFuture<Boolean> agrees(long recounted) {
+        digest = VoidsDigest.ZERO;
+        return pages.each(
+                        firstPosition,
+                        cutPosition,
+                        (moment, rows) -> steps.read(() -> VoidsDigest.of(rows, moment::story, billed))
+                                .thenAccept(part -> digest = digest.plus(part)))
+                .thenApply(_ -> digest.sum() == recounted && digest.isSound());
+    }
+
+    private CompletableFuture<Boolean> mend(
+            BiFunction<Rejudging, List<VerdictRow>, Collection<String>> suspectsAmong, long recounted) {
+        Set<String> suspects = new LinkedHashSet<>();
+        return pages.each(
+                        firstPosition,
+                        shard.rejudging().now().position(),
+                        (moment, rows) -> steps.read(() -> suspectsAmong.apply(moment, rows))
+                                .thenCompose(found -> {
+                                    suspects.addAll(found);
+                                    return suspects.size() < SUSPECTS_A_BATCH
+                                            ? completedFuture(null)
+                                            : mender.mend(List.copyOf(suspects)).thenRun(suspects::clear);
+                                }))
+                .thenCompose(_ -> mender.mend(List.copyOf(suspects)))
+                .thenCompose(_ -> agrees(recounted));
+    }
+
+    private static List<String> idsOf(List<VerdictRow> rows) {
+        return rows.stream().map(row -> row.verdict().clickId()).toList();
+    }
+}
