@@ -233,6 +233,7 @@
               <targetTests>
                 <param>clickledger.sealing.*SealingTest</param>
                 <param>clickledger.sealing.SealGuardsTest</param>
+                <param>clickledger.storage.runs.ClosingTest</param>
                 <param>clickledger.storage.runs.LedgerReplicaTest</param>
                 <param>clickledger.storage.runs.LedgerPropertyTest</param>
                 <param>clickledger.storage.runs.WrongOutputTest</param>

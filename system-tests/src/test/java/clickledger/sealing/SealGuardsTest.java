@@ -1,5 +1,11 @@
 package clickledger.sealing;
 
+import clickledger.core.sealing.SealDocument;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.backup.GapKeeper;
+import clickledger.core.backup.Gap;
+import java.util.stream.LongStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static clickledger.sealing.SealingTest.CUT_MS;
 import static clickledger.sealing.SealingTest.PERIOD;
@@ -226,6 +232,49 @@ class SealGuardsTest {
         cluster.propose(Wire.encode(new ControlContext.Entry("periods", seal)));
 
         assertThat(status(PERIOD + 1).seal()).isNull();
+    }
+
+    @Test
+    void aFormerLeaderStopsSealing() {
+        cluster.away.add(ShardId.Kind.LEDGER);
+        advanceTo(CUT_MS);
+
+        cluster.restartFromCheckpoint();
+        cluster.away.clear();
+        cluster.loop.run(2000);
+
+        assertThat(cluster.answered).containsOnlyOnce(new Sealing.ClosePeriod(PERIOD, 0));
+    }
+
+    @Test
+    void invoiceNumbersRunThroughTheShardsAndThePeriods() {
+        ScriptedCluster twoLedgers = new ScriptedCluster(new ClusterSpec(
+                "test", SPEC.createdAtMs(), true, SPEC.calendar(), "USD", 2, 1, 2, ClusterSpec.Salting.HOT, 0, 1000));
+        Arrays.fill(twoLedgers.recountedClicks, 10);
+
+        twoLedgers.ask(new SetClock(CUT_MS + DAY_MS));
+        twoLedgers.loop.run(2000);
+
+        assertThat(twoLedgers.ask(new ListPeriods(PERIOD, 2)).periods())
+                .flatMap(period -> period.seal().ledgers())
+                .map(Seal.LedgerClose::firstInvoiceNumber)
+                .containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void theSealOfAPeriodThatFollowsARestoreNamesTheGap() {
+        cluster.propose(Wire.encode(new ControlContext.Entry(GapKeeper.NAME, new Gap("old", 7, "ann", CUT_MS))));
+
+        advanceTo(CUT_MS);
+
+        assertThat(new String(SealDocument.bytes(SPEC, status(PERIOD).seal()), UTF_8))
+                .contains("""
+                        "gaps":[{"old_cluster_id":"old","complete_through_ms":7,"accepted_by":"ann","accepted_at_ms":%d}]""".formatted(CUT_MS));
+    }
+
+    @Test
+    void aRangeOfSegmentsIncludesBothEnds() {
+        assertThat(LongStream.range(0, 6).filter(new Seal.Segments(2, 3)::holds)).containsExactly(2L, 3L);
     }
 
     @Test

@@ -301,6 +301,18 @@ class RuleLifeTest {
     }
 
     @Test
+    void aLimitThatOverHalfAMillionBurstsPassIsRefused() {
+        click(1, START_MS, 1);
+        int[] eachTwice = IntStream.range(0, 2 * 500_001).map(click -> click / 2).toArray();
+        interception = request -> request instanceof Search.SelectBuckets select
+                ? CompletableFuture.completedFuture(new Search.Buckets(eachTwice, select.endPosition()))
+                : null;
+
+        assertThatThrownBy(() -> preview(limited(1, 1))).hasMessageContaining("over 500000 combinations");
+        assertThat(preview(limited(1, 2)).periods()).isEmpty();
+    }
+
+    @Test
     void twoPreviewsRunAtOnceAndASlowOneGivesUpItsPlace() {
         click(1, START_MS, 1);
         control.loop().run(10 * MINUTE_MS);

@@ -91,10 +91,9 @@ class VerdictBordersTest {
 
     @Test
     void aRetryThatIsStoredDuringTheLookupBringsItsClickWithinTheHorizon() {
-        store(hour(20), 1, hour(0));
-        moveTo(hour(30));
+        store(hour(30), 1, hour(6));
 
-        assertThat(voidWhileARetryIsStored(hour(30))).isEqualTo(ACCEPTED);
+        assertThat(voidWhileARetryIsStored(hour(6) + HORIZON_MS + 1)).isEqualTo(ACCEPTED);
         assertThat(shard.netClicks()).isZero();
     }
 
@@ -167,11 +166,12 @@ class VerdictBordersTest {
                 .isEqualTo(Verdict.Action.RETRACT);
     }
 
-    /** The retry gets the void's event time, and a stamp between the lookup's and the void's. */
+    /** The retry gets the void's event time, a stamp between the lookup's and the void's, and a later segment. */
     private ItemStatus voidWhileARetryIsStored(long eventTimeMs) {
         shard.loop().holdBackground(true);
         CompletableFuture<Stored> voided = shard.send(new StoreVerdicts(List.of(voidOf("v", "c", eventTimeMs))));
         shard.loop().run(10);
+        shard.store(Samples.coldClicks("too old", shard.spec().segmentRows()));
         shard.advanceTo(hour(30) + 1000);
         assertThat(shard.store(new Attempt("c", 2, 1, eventTimeMs, 250_000, null)))
                 .containsExactly(DUPLICATE);

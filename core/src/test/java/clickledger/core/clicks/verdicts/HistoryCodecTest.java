@@ -57,6 +57,9 @@ class HistoryCodecTest implements VoidChanges {
         long lastMs = waited.stored().stampMs() + ClickRules.VOID_WAIT_MS;
         assertThat(story.flips(CLICK.eventTimeMs(), new Moment(41, lastMs))).hasSize(2);
         assertThat(story.flips(CLICK.eventTimeMs(), new Moment(41, lastMs + 1))).isEmpty();
+        ToldVerdict stands = new ToldVerdict(waited.stored(), waited.status(), null, null, null, true);
+        assertThat(new VerdictStory(List.of(stands), List.of()).flips(CLICK.eventTimeMs(), clicked))
+                .containsExactly(new VerdictStory.Flip(true, clicked, 40));
     }
 
     @Test

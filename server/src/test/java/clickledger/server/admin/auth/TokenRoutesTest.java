@@ -126,7 +126,7 @@ class TokenRoutesTest {
 
         assertThat(create("edge", "ingest").json().get("unreached_nodes").values())
                 .map(JsonNode::asInt)
-                .contains(2);
+                .containsExactly(2);
     }
 
     @Test
