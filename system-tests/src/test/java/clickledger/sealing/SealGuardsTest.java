@@ -1,21 +1,19 @@
 package clickledger.sealing;
 
-import clickledger.core.sealing.SealDocument;
-import clickledger.core.model.ClusterSpec;
-import clickledger.core.backup.GapKeeper;
-import clickledger.core.backup.Gap;
-import java.util.stream.LongStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static clickledger.sealing.SealingTest.CUT_MS;
 import static clickledger.sealing.SealingTest.PERIOD;
 import static clickledger.sealing.SealingTest.SPEC;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.backup.Gap;
+import clickledger.core.backup.GapKeeper;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -28,6 +26,7 @@ import clickledger.core.sealing.PeriodStatus;
 import clickledger.core.sealing.Reconciliation;
 import clickledger.core.sealing.Recounting;
 import clickledger.core.sealing.Seal;
+import clickledger.core.sealing.SealDocument;
 import clickledger.core.time.SetClock;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -35,6 +34,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Each comparison on the way to a seal, with the one wrong answer that only it stops. */
@@ -274,7 +274,8 @@ class SealGuardsTest {
 
     @Test
     void aRangeOfSegmentsIncludesBothEnds() {
-        assertThat(LongStream.range(0, 6).filter(new Seal.Segments(2, 3)::holds)).containsExactly(2L, 3L);
+        assertThat(LongStream.range(0, 6).filter(new Seal.Segments(2, 3)::holds))
+                .containsExactly(2L, 3L);
     }
 
     @Test

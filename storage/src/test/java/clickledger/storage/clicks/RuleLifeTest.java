@@ -303,7 +303,8 @@ class RuleLifeTest {
     @Test
     void aLimitThatOverHalfAMillionBurstsPassIsRefused() {
         click(1, START_MS, 1);
-        int[] eachTwice = IntStream.range(0, 2 * 500_001).map(click -> click / 2).toArray();
+        int[] eachTwice =
+                IntStream.range(0, 2 * 500_001).map(click -> click / 2).toArray();
         interception = request -> request instanceof Search.SelectBuckets select
                 ? CompletableFuture.completedFuture(new Search.Buckets(eachTwice, select.endPosition()))
                 : null;

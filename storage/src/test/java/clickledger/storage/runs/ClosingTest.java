@@ -45,7 +45,8 @@ class ClosingTest {
                 click(17, 2, MIDNIGHT, DAY + 1),
                 click(17, 1, MIDNIGHT + 1, DAY + 1));
 
-        assertThat(shard.call(new InvoiceReads.ListLines(DAY + 1, Page.first(10))).lines())
+        assertThat(shard.call(new InvoiceReads.ListLines(DAY + 1, Page.first(10)))
+                        .lines())
                 .extracting(Line::adId, Line::servicePeriod)
                 .containsExactly(tuple(1L, DAY + 1), tuple(2L, DAY), tuple(2L, DAY + 1));
     }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,6 +164,26 @@ class TokenCacheTest {
         leaderHas(token(null), revokedAdmin(Secrets.create()));
         cache.refresh().join();
         assertThat(cache.identify(FakeCluster.ADMIN).role()).isEqualTo(Role.OPERATOR);
+    }
+
+    @Test
+    void isLoadedOnlyOnceItHasAllChangesAndThenNamesRevokedTokens() {
+        List<Changes> pages = List.of(
+                new Changes(List.of(token(null)), 1, true),
+                new Changes(List.of(token(ACT), revokedAdmin(FakeCluster.ADMIN)), 3, false));
+        List<Boolean> loaded = new CopyOnWriteArrayList<>();
+        shards.on(ReadChanges.class, (_, read) -> {
+            loaded.add(cache.isLoaded());
+            return pages.get((int) read.afterVersion());
+        });
+
+        cache.refresh().join();
+
+        assertThat(loaded).containsExactly(false, false);
+        assertThat(cache.isLoaded()).isTrue();
+        assertThat(cache.revokedName(SECRET)).isEqualTo("edge");
+        assertThat(cache.revokedName(FakeCluster.ADMIN)).isEqualTo(Token.ADMIN);
+        assertThat(cache.revokedName(Secrets.create())).isNull();
     }
 
     @Test
