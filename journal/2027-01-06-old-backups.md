@@ -34,3 +34,18 @@ The old `RestoreTest` repeated the backup's steps by hand, so it tested the idea
 `BackupSource` and its folder through `Disk`, and the simulation runs it, its pruning and `Restore` as they ship. The backup is blocking
 code and the simulation has one thread, so each of its calls turns the scheduler until the answer is there. The shards are then copied
 one after another, and races between the command's four threads don't show.
+
+The token caches run in every schedule too. To see that the new invariants bite, I planted one bug at a time:
+
+| planted | schedules that failed |
+|---|---|
+| Checkpoints that don't fit are accepted | 4 of 12 |
+| A click shard's old checkpoint is taken for the new one | 3 of 12 |
+| Pruning forgets the older snapshots that stay | 2 of 12 |
+| Copied files are not noted | 10 of 12 |
+| A restore leaves out the files that manifests name | 10 of 12 |
+| A token cache polls every 10 s | 3 of 30 |
+| A restart forgets that the admin token is revoked | 1 of 30 |
+| A restarted node believes a replica that knows less than it did | 0 of 60. It needs five nodes and two partitions in turn, so `TokensTest` now lines them up: 6 of 12 |
+
+The simulation found no fault in the backup, the restore or the cache as they were written.

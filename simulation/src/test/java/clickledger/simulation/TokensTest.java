@@ -35,6 +35,47 @@ class TokensTest {
         assertThat(revoked.stream().mapToInt(Integer::intValue).sum()).isGreaterThan(2 * seeds.size());
     }
 
+    /** Random faults seldom line up like this. */
+    @Test
+    void aNodeThatRestartsBesideAStaleReplicaRevivesNoToken() {
+        Runs.all(LongStream.range(0, 12).boxed().toList(), seed -> "seed " + seed, seed -> {
+            Setup setup = new Setup(Setup.oneShardOfEachKind(), 5, false, 1);
+            World world = new World(new Scheduler(seed), setup.spec(), setup.nodes(), setup.soundReplicas());
+            TokenUsers users = new TokenUsers(world);
+            Faults faults = new Faults(world);
+            faults.awaitRecovery();
+            useTokens(users, world, 20);
+            cutApart(world, 1, 2, 3, 4, 5);
+            useTokens(users, world, 40);
+
+            world.network().heal();
+            cutApart(world, 1, 3, 4, 5);
+            cutApart(world, 2, 3, 4, 5);
+            world.node(2).crash();
+            world.node(2).start();
+            useTokens(users, world, 40);
+
+            faults.heal();
+            faults.awaitRecovery();
+            users.checkAllFollow();
+            return seed;
+        });
+    }
+
+    private static void useTokens(TokenUsers users, World world, int steps) {
+        for (int step = 0; step < steps; step++) {
+            world.scheduler().runFor(150);
+            users.act();
+        }
+    }
+
+    private static void cutApart(World world, int lone, int... others) {
+        for (int other : others) {
+            world.network().cut(lone, other);
+            world.network().cut(other, lone);
+        }
+    }
+
     private static final class Run {
         private final Scheduler scheduler;
         private final SplittableRandom random;
