@@ -1,11 +1,16 @@
 package clickledger.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.clicks.archive.CarriedFile;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Sha256;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.PartitionSum;
@@ -88,10 +93,11 @@ final class ModelRecount implements World.NodeService {
         return new ReadManifest(Long.MIN_VALUE, calendar.cutMs(period))
                 .allPages(page -> world.outside().callReplica(node, shard, page, TIMEOUT_MS))
                 .thenApply(
-                        manifest -> count(manifest, world.group(shard).on(node).disk(), period));
+                        manifest -> count(manifest, shard, node, period));
     }
 
-    private Billed count(ArchiveManifest manifest, Disk disk, int period) {
+    private Billed count(ArchiveManifest manifest, ShardId shard, int node, int period) {
+        Disk disk = world.group(shard).on(node).disk();
         var files = manifest.segments().stream()
                 .flatMap(segment -> segment.files().stream())
                 .toList();
@@ -119,8 +125,20 @@ final class ModelRecount implements World.NodeService {
                         List.of(),
                         0L,
                         0L,
-                        List.of(),
+                        carried(shard, node, period, changes),
                         digests.judged()));
+    }
+
+    /** A stand-in for the old rows, whose bytes differ from node to node as DuckDB's may. */
+    private List<CarriedFile> carried(ShardId shard, int node, int period, List<Change> changes) {
+        if (changes.isEmpty()) {
+            return List.of();
+        }
+        byte[] content = (changes.size() + " changes, as node " + node + " found").getBytes(UTF_8);
+        String sha256 = Sha256.hex(List.of(content));
+        FileRef file =
+                world.group(shard).on(node).disk().put(ArchiveNames.ofCarried("attempts", shard, period, sha256), content);
+        return List.of(new CarriedFile(file, sha256, changes.size()));
     }
 
     private Recounting.Result result(Billed billed, int period) {

@@ -2,7 +2,10 @@ package clickledger.simulation;
 
 import static clickledger.simulation.world.Invariant.SEAL_IS_EXACT_AND_FINAL;
 
+import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.ledger.Amounts;
+import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.World;
 import clickledger.core.ledger.InvoiceReads.Invoice;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.InvoiceReads.ListInvoices;
@@ -54,6 +57,22 @@ final class SealAudit {
                 .toList();
         expect(seal.archives().stream().map(Seal.ArchiveCut::cutPosition).toList(), cuts, seal, "cut");
         checkInvoices(seal, changes);
+        spec.shards(ShardId.Kind.CLICK).forEach(shard -> checkCarried(seal, shard));
+    }
+
+    /** One node wrote them, and no other could write the same bytes again. */
+    private void checkCarried(Seal seal, ShardId shard) {
+        World world = inspector.world();
+        for (CarriedFile file : seal.archives().get(shard.index()).carried()) {
+            inspector.check(
+                    world.scheduler()
+                            .runUntil(
+                                    () -> world.group(shard).members().stream()
+                                            .allMatch(member -> member.disk().has(file.ref())),
+                                    Inspector.PATIENCE_MS),
+                    Invariant.ARCHIVE_IS_WHOLE,
+                    () -> "a replica of " + shard + " lacks " + file);
+        }
     }
 
     private void checkInvoices(Seal seal, List<Change> changes) {

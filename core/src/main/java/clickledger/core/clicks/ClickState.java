@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Archive;
+import clickledger.core.clicks.archive.CarriedFiles;
 import clickledger.core.clicks.archive.Listing;
 import clickledger.core.clicks.ids.DecidedSegment;
 import clickledger.core.clicks.ids.IdIndex;
@@ -74,6 +75,10 @@ final class ClickState {
                 archive.apply(listing);
                 yield Done.DONE;
             }
+            case CarriedFiles.Kept kept -> {
+                archive.apply(kept);
+                yield Done.DONE;
+            }
             case ClickEntry.Save _ -> {
                 checkpoint();
                 yield new SaveCheckpoint.Logged(index);
@@ -97,6 +102,7 @@ final class ClickState {
                         || rows.writes().findings().segment() > ids.openSegment();
             case Listing listing ->
                 listing.segments().stream().anyMatch(listed -> listed.number() >= ids.openSegment());
+            case CarriedFiles.Kept _ -> true;
             default -> false;
         };
     }

@@ -5,6 +5,11 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.core.clicks.archive.CarriedFile;
+import clickledger.core.clicks.archive.CarriedFiles;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Done;
+import java.util.Objects;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +22,7 @@ final class Recounter {
     private static final int NO_NODE = -1;
     private static final long PATIENCE_MS = 5000;
     private static final long POLL_TIMEOUT_MS = 5000;
+    private static final long KEEP_TIMEOUT_MS = 10_000;
 
     private final ReplicaContext context;
     private final ShardId shard;
@@ -61,6 +67,23 @@ final class Recounter {
             }
             return result;
         });
+    }
+
+    /** Has the shard keep the files that its latest result carries, which only its node has yet. */
+    CompletableFuture<Done> keepCarried(Recounting.Result result) {
+        List<FileRef> files = Objects.requireNonNull(result.archive().carried()).stream()
+                .map(CarriedFile::ref)
+                .toList();
+        if (files.isEmpty()) {
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        return context.shards()
+                .callLeader(shard, new CarriedFiles.Keep(files, node), KEEP_TIMEOUT_MS)
+                .exceptionally(failure -> {
+                    Refusal refusal = Refusal.of(failure);
+                    throw new Refusal(
+                            refusal.code(), "copying the old rows that " + shard + " carries: " + refusal.getMessage());
+                });
     }
 
     void moveOn() {

@@ -65,7 +65,8 @@ final class ManifestWindow {
                 }
                 throw segments.getFirst().broken("is the first file of the manifest, but not of the log");
             }
-            fromMs = stampMs < fromMs ? stampMs - DAY_MS : fromMs - (cutMs - fromMs);
+            // It at least doubles, since a chain of retries asks for one more day at a time.
+            fromMs = Math.min(stampMs - DAY_MS, fromMs - (cutMs - fromMs));
             read();
         }
         return segments;

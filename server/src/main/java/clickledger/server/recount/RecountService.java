@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Recounts the archives of this node's click replicas for the control shard. One recount runs at a time, so the limits
- * hold for the node. It keeps the work on one period of each shard, and nothing across a restart.
+ * hold for the node. It keeps the work on one period of each shard, and only its indexes across a restart.
  */
 public final class RecountService implements AutoCloseable {
     private record Job(CompletableFuture<Result> result) {}
@@ -150,6 +150,8 @@ public final class RecountService implements AutoCloseable {
             return recount.result();
         }));
         jobs.put(request, job);
+        // The seal doesn't wait for this. A failure is logged, and a recount makes the indexes that it lacks.
+        var _ = run(request.shard(), request.period(), ShardRecount::indexAhead);
         Futures.whenDone(
                 job.result(),
                 (_, failure) -> CompletableFuture.delayedExecutor(

@@ -26,20 +26,40 @@ import clickledger.recount.Totals;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.clicks.archive.CarriedFile;
+import clickledger.core.io.FileRef;
+import clickledger.recount.CarriedRows;
+import clickledger.recount.OldRows;
+import clickledger.storage.disk.Durable;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's recount of one period, in the cluster's terms. The recount module knows none of them. */
 final class ShardRecount implements AutoCloseable {
     private static final long MINUTE_MS = 60_000;
+    private static final String INDEXES = "index";
 
+    private final ShardId id;
+    private final LocalArchives archives;
     private final int period;
     private final PeriodRecount recount;
     private final ManifestWindow window;
     private final long firstStampMs;
     private final long cutMs;
-    private final Consumer<String> reportDamage;
+    private @Nullable List<CarriedFile> carried;
 
     ShardRecount(ClusterSpec spec, ShardId id, int period, LocalArchives archives, Limits limits, Path scratch) {
+        this.id = id;
+        this.archives = archives;
         this.period = period;
         BillingCalendar calendar = spec.calendar();
         ShardShare shard = new ShardShare(id.index(), spec.clickShards());
@@ -47,9 +67,8 @@ final class ShardRecount implements AutoCloseable {
                 new PeriodBorders(calendar.startMs(period), calendar.startMs(period + 1), calendar.graceMs());
         this.firstStampMs = borders.firstStampMs();
         this.cutMs = borders.cutMs();
-        this.reportDamage = name -> archives.reportDamage(id, name);
         this.window = new ManifestWindow(archives, id, spec, period);
-        this.recount = new PeriodRecount(borders, shard, name -> archives.file(id, name), limits, scratch);
+        this.recount = new PeriodRecount(borders, shard, name -> archives.file(id, name), limits, scratch, new OldRows.Indexed(scratch.resolve(INDEXES)));
     }
 
     int period() {
@@ -58,13 +77,12 @@ final class ShardRecount implements AutoCloseable {
 
     /** Counts as far as this replica holds the archive without a gap. */
     ShardRecount advance() {
-        try {
-            recount.advance(window::since, window.refresh());
-        } catch (BrokenArchiveException broken) {
-            reportDamage.accept(broken.file());
-            throw broken;
-        }
-        return this;
+        return reportingDamage(() -> recount.advance(window::since, window.refresh()));
+    }
+
+    /** Work for the next period, which would otherwise do it when it has less time. */
+    ShardRecount indexAhead() {
+        return reportingDamage(recount::indexForNextPeriod);
     }
 
     /** Counts up to the cut, or fails. */
@@ -75,6 +93,7 @@ final class ShardRecount implements AutoCloseable {
         return this;
     }
 
+    /** It leaves the carried files in the replica's folder. */
     Result result() {
         List<PartitionSum> partitions = new ArrayList<>();
         recount.partitions()
@@ -104,7 +123,7 @@ final class ShardRecount implements AutoCloseable {
                         segmentsRead(SegmentFiles.Kind.VERDICTS),
                         digestsFrom,
                         recount.rowsDigest(digestsFrom),
-                        List.of(),
+                        carriedFiles(),
                         new Judged(recount.duplicatesDigest(), recount.voidsDigest())));
     }
 
@@ -145,6 +164,42 @@ final class ShardRecount implements AutoCloseable {
     @Override
     public void close() {
         recount.close();
+    }
+
+    private ShardRecount reportingDamage(Runnable work) {
+        try {
+            work.run();
+        } catch (BrokenArchiveException broken) {
+            archives.reportDamage(id, broken.file());
+            throw broken;
+        }
+        return this;
+    }
+
+    /** A replica deletes a damaged file that no checkpoint names yet, and then they are written again. */
+    private List<CarriedFile> carriedFiles() {
+        if (carried == null
+                || !carried.stream()
+                        .allMatch(file -> Files.exists(archives.file(id, file.ref().name())))) {
+            carried = recount.writeCarriedRows().stream().map(this::store).toList();
+        }
+        return carried;
+    }
+
+    private CarriedFile store(CarriedRows.File file) {
+        String name = ArchiveNames.ofCarried(file.kind().label(), id, period, file.sha256());
+        try (FileChannel written = FileChannel.open(file.path(), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            written.force(true);
+            CRC32C crc = new CRC32C();
+            long sizeBytes = Channels.newInputStream(written).transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), crc));
+            FileRef ref = new FileRef(name, sizeBytes, (int) crc.getValue());
+            // The copies are checked by the CRC alone, so that must be of the very bytes that the seal will name.
+            Hashing.check(file.path(), file.sha256());
+            Durable.move(file.path(), archives.file(id, name));
+            return new CarriedFile(ref, file.sha256(), file.rows());
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't store " + name, e);
+        }
     }
 
     /** A segment without a file of the kind doesn't end a range. */

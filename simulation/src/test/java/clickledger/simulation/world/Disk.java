@@ -67,6 +67,16 @@ public final class Disk {
         }
     }
 
+    /** As a service of the node does it, behind the replica's back. */
+    public FileRef put(String name, byte[] content) {
+        CRC32C crc = new CRC32C();
+        crc.update(content);
+        return with(into -> {
+            into.replace(pathOf(name), content);
+            return new FileRef(name, content.length, (int) crc.getValue());
+        });
+    }
+
     public boolean has(FileRef file) {
         CRC32C crc = new CRC32C();
         try {

@@ -45,7 +45,7 @@ final class RealDays implements ArchivedRows {
                     keep(ids.roll());
                 }
                 List<ArchivedSegment> own = written.subList(written.size() - past.segmentsPerDay(), written.size());
-                days.add(ArchiveState.Day.write(files, past.period(day), own));
+                days.add(ArchiveState.Day.write(files, past.period(day), own, List.of()));
             }
             IdCheckpoint saved = ids.checkpoint().get();
             ids.checkpointSaved(saved);

@@ -41,7 +41,7 @@ final class StandIns {
     List<ArchiveState.Day> writeManifests(FileStore files) {
         List<ArchiveState.Day> days = new ArrayList<>();
         for (int day = 0; day < past.firstRealDay(); day++) {
-            days.add(ArchiveState.Day.write(files, past.period(day), segmentsOf(day)));
+            days.add(ArchiveState.Day.write(files, past.period(day), segmentsOf(day), List.of()));
         }
         return days;
     }

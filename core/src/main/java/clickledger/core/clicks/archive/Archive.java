@@ -44,6 +44,7 @@ public final class Archive {
     private final LogDigests digests;
     private final SegmentChecks checks;
     private final Backfill backfill;
+    private final CarriedFiles carried;
     private final DayCloser dayCloser;
     private final long listedAtStart;
     private @Nullable Lister lister;
@@ -57,7 +58,8 @@ public final class Archive {
         digests = new LogDigests(catalog.rolledCount(), copies.unsettled());
         checks = new SegmentChecks(
                 context, format, catalog, copies, digests, context.loop().elapsedMs());
-        dayCloser = new DayCloser(context, catalog, copies, this::archivedThroughMs);
+        carried = new CarriedFiles(context, state, this::closeDayIfDue);
+        dayCloser = new DayCloser(context, catalog, copies, carried, this::archivedThroughMs);
         backfill = new Backfill(context, catalog, copies, dayCloser::closeIfDue);
         backfill.wake();
     }
@@ -81,6 +83,10 @@ public final class Archive {
         wakeLister();
     }
 
+    public void apply(CarriedFiles.Kept entry) {
+        carried.apply(entry, catalog.rolledCount());
+    }
+
     public void leadershipChanged(boolean leading) {
         if (lister != null) {
             lister.stop();
@@ -97,6 +103,8 @@ public final class Archive {
             case CheckSegment(ArchivedSegment segment) ->
                 onceRolled(segment.number(), ROLL_POLLS, () -> checks.check(segment));
             case CopySegment(ArchivedSegment segment, int fromNode) -> copies.copy(segment, fromNode);
+            case CarriedFiles.Keep keep -> carried.keep(keep);
+            case CarriedFiles.Copy copy -> carried.copy(copy);
             default ->
                 refuse(
                         Refusal.Code.INVALID,
@@ -141,8 +149,8 @@ public final class Archive {
                 .mapToObj(this::whenSafeToName)
                 .toList();
         return CompletableFuture.allOf(segments.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> new ArchiveState(
-                        days, segments.stream().map(CompletableFuture::join).toList()));
+                .thenCombine(carried.onceHeld(), (_, files) -> new ArchiveState(
+                        days, segments.stream().map(CompletableFuture::join).toList(), files.isEmpty() ? null : files));
     }
 
     /** A file that the last checkpoint named may be lost for good. Waiting for it would only keep the log from being trimmed. */
@@ -150,6 +158,10 @@ public final class Archive {
         return number < listedAtStart
                 ? CompletableFuture.completedFuture(Objects.requireNonNull(catalog.listed(number)))
                 : copies.whenHeld(number);
+    }
+
+    private void closeDayIfDue() {
+        dayCloser.closeIfDue();
     }
 
     /** Later, so that nothing is sent or proposed from within the apply of an entry. */

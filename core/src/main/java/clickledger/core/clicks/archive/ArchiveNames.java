@@ -2,6 +2,7 @@ package clickledger.core.clicks.archive;
 
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -21,6 +22,12 @@ public final class ArchiveNames {
     public static String of(String table, ShardId shard, long segment, String sha256) {
         return String.format(
                 Locale.ROOT, "%s-%s-%010d-%s.parquet", table, shard, segment, sha256.substring(0, HASH_DIGITS));
+    }
+
+    /** A {@link CarriedFile}. Patterns such as {@code attempts*} match it too, so SQL over an export can't overlook it. */
+    public static String ofCarried(String table, ShardId shard, int period, String sha256) {
+        return table + "_carried-" + shard + "-" + BillingCalendar.name(period) + "-" + sha256.substring(0, HASH_DIGITS)
+                + FileStore.ARCHIVE_SUFFIX;
     }
 
     /** The part of the manifest that ends at the period's cut. */

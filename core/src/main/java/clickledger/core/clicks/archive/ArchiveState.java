@@ -5,6 +5,8 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
+import clickledger.core.io.Since;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,19 +14,33 @@ import java.util.stream.Stream;
  * The archive's part of a checkpoint.
  *
  * @param listed the segments that follow those of the days
+ * @param carried the {@link CarriedFiles} that no day names yet; null if there are none
  */
-public record ArchiveState(List<Day> days, List<ArchivedSegment> listed) {
+public record ArchiveState(List<Day> days, List<ArchivedSegment> listed, @Since(1) @Nullable List<Carried> carried) {
     public static final ArchiveState EMPTY = new ArchiveState(List.of(), List.of());
+
+    public ArchiveState(List<Day> days, List<ArchivedSegment> listed) {
+        this(days, listed, null);
+    }
 
     /** The listed files; those of closed days through their parts. */
     public List<FileRef> files() {
-        return Stream.concat(
+        return Stream.of(
                         days.stream().map(Day::part),
                         listed.stream()
                                 .flatMap(segment -> segment.files().stream())
-                                .map(ArchiveFile::ref))
+                                .map(ArchiveFile::ref),
+                        carriedOrNone().stream().map(Carried::file).distinct())
+                .flatMap(files -> files)
                 .toList();
     }
+
+    List<Carried> carriedOrNone() {
+        return carried == null ? List.of() : carried;
+    }
+
+    /** @param segment the one that was open when the file was logged, whose day will name it */
+    public record Carried(long segment, FileRef file) {}
 
     /**
      * The segments that were stamped from the cut of the period before up to this period's, as one file.
@@ -35,10 +51,10 @@ public record ArchiveState(List<Day> days, List<ArchivedSegment> listed) {
         @Format("archive.day")
         private record Lines(List<ArchivedSegment> segments) {}
 
-        public static Day write(FileStore store, int period, List<ArchivedSegment> segments) {
-            List<FileRef> files = segments.stream()
-                    .flatMap(segment -> segment.files().stream())
-                    .map(ArchiveFile::ref)
+        public static Day write(FileStore store, int period, List<ArchivedSegment> segments, List<FileRef> carried) {
+        List<FileRef> files = Stream.concat(segments.stream()
+                .flatMap(segment -> segment.files().stream())
+                .map(ArchiveFile::ref), carried.stream())
                     .toList();
             FileRef part =
                     CheckpointPart.write(store, ArchiveNames.ofDay(period), Wire.pack(new Lines(segments)), files);

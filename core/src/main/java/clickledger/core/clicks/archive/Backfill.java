@@ -44,7 +44,7 @@ final class Backfill {
         lastTried = number;
         context.loop()
                 .whenDone(
-                        obtain(Objects.requireNonNull(catalog.listed(number)), peers()),
+                        obtain(Objects.requireNonNull(catalog.listed(number)), peers(context)),
                         (_, _) -> context.loop().schedule(copies.holdsListed(number) ? 0 : PAUSE_MS, this::next));
     }
 
@@ -61,7 +61,7 @@ final class Backfill {
                 .thenCompose(rest -> obtain(segment, rest));
     }
 
-    private List<Integer> peers() {
+    static List<Integer> peers(ReplicaContext context) {
         return Stream.concat(context.shards().servingNodes(context.shard()).stream(), context.voters().stream())
                 .filter(node -> node != context.node())
                 .distinct()

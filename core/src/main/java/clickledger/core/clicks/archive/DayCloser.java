@@ -1,5 +1,6 @@
 package clickledger.core.clicks.archive;
 
+import clickledger.core.io.FileRef;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ReplicaContext;
 import java.util.List;
@@ -10,13 +11,15 @@ final class DayCloser {
     private final ReplicaContext context;
     private final Catalog catalog;
     private final LocalCopies copies;
+    private final CarriedFiles carried;
     private final LongSupplier archivedThroughMs;
     private boolean writing;
 
-    DayCloser(ReplicaContext context, Catalog catalog, LocalCopies copies, LongSupplier archivedThroughMs) {
+    DayCloser(ReplicaContext context, Catalog catalog, LocalCopies copies, CarriedFiles carried, LongSupplier archivedThroughMs) {
         this.context = context;
         this.catalog = catalog;
         this.copies = copies;
+        this.carried = carried;
         this.archivedThroughMs = archivedThroughMs;
     }
 
@@ -34,14 +37,16 @@ final class DayCloser {
         List<ArchivedSegment> segments = recent.stream()
                 .takeWhile(segment -> segment.firstStampMs() < cutMs)
                 .toList();
-        if (segments.stream().allMatch(segment -> copies.holdsListed(segment.number()))) {
+        List<FileRef> carriedFiles = carried.before(segments.getLast().number() + 1);
+        if (segments.stream().allMatch(segment -> copies.holdsListed(segment.number())) && carried.holds(carriedFiles)) {
             writing = true;
             context.loop()
                     .orStop(context.loop()
-                            .background(() -> ArchiveState.Day.write(context.files(), period, segments))
+                            .background(() -> ArchiveState.Day.write(context.files(), period, segments, carriedFiles))
                             .thenAccept(day -> {
                                 catalog.close(day);
                                 copies.forgetClosedDays();
+                                carried.forgetBefore(day.endSegment());
                                 writing = false;
                                 closeIfDue();
                             }));

@@ -4,9 +4,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.TermScope;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -96,29 +94,14 @@ final class Lister {
 
     /** Gives the nodes that have copied the files once a majority holds them, and fails once every voter has answered without one. */
     private CompletableFuture<List<Integer>> spread(ArchivedSegment segment, int writer, long timeoutMs) {
-        CompletableFuture<List<Integer>> majority = new CompletableFuture<>();
-        Set<Integer> holders = new HashSet<>();
-        List<CompletableFuture<?>> answers = new ArrayList<>();
-        for (int node : context.voters()) {
-            CompletableFuture<?> holds = node == writer
-                    ? CompletableFuture.completedFuture(segment)
-                    : context.shards().callReplica(node, context.shard(), new CopySegment(segment, writer), timeoutMs);
-            answers.add(holds.thenRun(() -> {
-                holders.add(node);
-                List<Integer> voters = context.voters();
-                if (voters.stream().filter(holders::contains).count() > voters.size() / 2) {
-                    majority.complete(voters.stream()
-                            .filter(voter -> voter != writer && holders.contains(voter))
-                            .toList());
-                }
-            }));
-        }
-        context.loop()
-                .whenDone(
-                        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)),
-                        (_, failure) -> majority.completeExceptionally(
-                                failure == null ? new IllegalStateException("the voters changed") : failure));
-        return majority;
+        CopySegment copy = new CopySegment(segment, writer);
+        return Majority.of(
+                        context,
+                        node -> node == writer
+                                ? CompletableFuture.completedFuture(segment)
+                                : context.shards().callReplica(node, context.shard(), copy, timeoutMs))
+                .thenApply(holders ->
+                        holders.stream().filter(node -> node != writer).toList());
     }
 
     /** Only a sole voter checks its own files. But a writer whose files are rejected looks at them too, to mend itself. */

@@ -233,7 +233,7 @@ final class LocalCopies implements ArchivedRows {
     }
 
     /** Joins the work that is under way for the key, or starts it. */
-    private static <K, T> CompletableFuture<T> shared(
+    static <K, T> CompletableFuture<T> shared(
             Map<K, CompletableFuture<T>> running, K key, Supplier<CompletableFuture<T>> start) {
         CompletableFuture<T> work = running.get(key);
         if (work == null) {

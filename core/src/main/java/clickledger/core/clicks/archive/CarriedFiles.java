@@ -1,0 +1,164 @@
+package clickledger.core.clicks.archive;
+
+import clickledger.core.clicks.archive.ArchiveState.Carried;
+import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.Format;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps each {@link CarriedFile} as long as the archive. A recount leaves it in one replica's folder. The leader has a
+ * majority copy it and then logs it, and the other replicas fetch it when they apply that. Call it on the loop.
+ */
+public final class CarriedFiles {
+    /** Asks the leader to make files of one replica part of the archive. It is safe to repeat. */
+    @Format(value = "archive.keep-carried", since = 1)
+    public record Keep(List<FileRef> files, int fromNode) implements Request<Done> {}
+
+    /** The files are on the replica's disk when it answers. */
+    @Format(value = "archive.copy-carried", since = 1)
+    record Copy(List<FileRef> files, int fromNode) implements Request<Done> {}
+
+    /** The log entry. A majority of the voters holds the files. */
+    @Format(value = "click.log.carried", since = 1)
+    public record Kept(List<FileRef> files) {}
+
+    private static final long COPY_TIMEOUT_MS = 8000;
+    private static final long PAUSE_MS = 500;
+    private static final int PIECE_BYTES = 64 << 10;
+
+    private final ReplicaContext context;
+    private final Runnable afterEach;
+
+    /** Those that no day's part names yet. */
+    private final List<Carried> listed;
+
+    private final Set<FileRef> held = new HashSet<>();
+    private final Map<FileRef, CompletableFuture<Done>> copying = new HashMap<>();
+    private final Map<FileRef, CompletableFuture<Done>> awaited = new HashMap<>();
+
+    /** @param afterEach runs whenever a listed file has arrived */
+    CarriedFiles(ReplicaContext context, ArchiveState state, Runnable afterEach) {
+        this.context = context;
+        this.afterEach = afterEach;
+        listed = new ArrayList<>(state.carriedOrNone());
+        listed.forEach(carried -> held.add(carried.file()));
+    }
+
+    CompletableFuture<Done> keep(Keep request) {
+        Copy copy = new Copy(request.files(), request.fromNode());
+        return Majority.of(
+                        context, node -> context.shards().callReplica(node, context.shard(), copy, COPY_TIMEOUT_MS))
+                .thenCompose(_ -> context.log(new Kept(request.files())))
+                .thenApply(_ -> Done.DONE);
+    }
+
+    CompletableFuture<Done> copy(Copy request) {
+        return Futures.each(request.files(), file -> copy(file, request.fromNode()))
+                .thenApply(_ -> Done.DONE);
+    }
+
+    void apply(Kept entry, long openSegment) {
+        for (FileRef file : entry.files()) {
+            Carried carried = new Carried(openSegment, file);
+            if (!listed.contains(carried)) {
+                listed.add(carried);
+            }
+            if (!held.contains(file) && awaited.putIfAbsent(file, new CompletableFuture<>()) == null) {
+                context.loop().execute(() -> obtain(file, context.node(), 0));
+            }
+        }
+    }
+
+    /** All that are listed by now, once they are on this disk. */
+    CompletableFuture<List<Carried>> onceHeld() {
+        List<Carried> now = List.copyOf(listed);
+        return Futures.each(List.copyOf(awaited.values()), arrival -> arrival).thenApply(_ -> now);
+    }
+
+    /** Those that belong in the part of the day that ends before a segment. */
+    List<FileRef> before(long endSegment) {
+        return listed.stream()
+                .filter(carried -> carried.segment() < endSegment)
+                .map(Carried::file)
+                .distinct()
+                .toList();
+    }
+
+    boolean holds(List<FileRef> files) {
+        return files.stream().noneMatch(awaited::containsKey);
+    }
+
+    void forgetBefore(long endSegment) {
+        before(endSegment).forEach(held::remove);
+        listed.removeIf(carried -> carried.segment() < endSegment);
+    }
+
+    /** It looks on its own disk first, where a replay finds the file, and then asks the others in turn. */
+    private void obtain(FileRef file, int node, int tries) {
+        context.loop().whenDone(copy(file, node), (_, failure) -> {
+            if (failure == null) {
+                CompletableFuture<Done> arrival = awaited.remove(file);
+                if (arrival != null) {
+                    arrival.complete(Done.DONE);
+                }
+                afterEach.run();
+                return;
+            }
+            List<Integer> peers = Backfill.peers(context);
+            int next = peers.isEmpty() ? context.node() : peers.get(tries % peers.size());
+            context.loop().schedule(tries == 0 ? 0 : PAUSE_MS, () -> obtain(file, next, tries + 1));
+        });
+    }
+
+    /** A copy that outlasts its request goes on, and the next request joins it. */
+    private CompletableFuture<Done> copy(FileRef file, int fromNode) {
+        if (held.contains(file)) {
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        return LocalCopies.shared(
+                copying,
+                file,
+                () -> (fromNode == context.node() ? findHere(file) : context.fetch(fromNode, file)).thenApply(done -> {
+                    held.add(file);
+                    return done;
+                }));
+    }
+
+    private CompletableFuture<Done> findHere(FileRef file) {
+        return context.loop().background(() -> {
+            if (!isSoundHere(file)) {
+                throw new Refusal(
+                        Refusal.Code.NOT_FOUND, "node " + context.node() + " has no sound copy of " + file.name());
+            }
+            return Done.DONE;
+        });
+    }
+
+    private boolean isSoundHere(FileRef file) {
+        CRC32C crc = new CRC32C();
+        byte[] piece = new byte[PIECE_BYTES];
+        try {
+            for (long at = 0; at < file.sizeBytes(); at += piece.length) {
+                int length = (int) Math.min(piece.length, file.sizeBytes() - at);
+                context.files().read(file.name(), at, piece, 0, length);
+                crc.update(piece, 0, length);
+            }
+        } catch (DamagedFileException _) {
+            return false;
+        }
+        return (int) crc.getValue() == file.crc32c();
+    }
+}
