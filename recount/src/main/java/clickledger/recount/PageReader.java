@@ -81,6 +81,16 @@ final class PageReader implements AutoCloseable {
                 .getInt();
         FileMetaData read = Util.readFileMetaData(new ByteArrayInputStream(read(trailerAt - bytes, bytes)));
         List<SchemaElement> schema = read.getSchema();
+        // A column whose name is damaged would pass for one that the file lacks.
+        List<List<String>> paths =
+                schema.stream().skip(1).map(column -> List.of(column.getName())).toList();
+        for (RowGroup group : read.getRow_groups()) {
+            require(
+                    paths.equals(group.getColumns().stream()
+                            .map(chunk -> chunk.getMeta_data().getPath_in_schema())
+                            .toList()),
+                    "its row groups have other columns than its schema");
+        }
         for (int i = 1; i < schema.size(); i++) {
             columns.put(schema.get(i).getName(), new Column(i - 1, schema.get(i)));
         }
@@ -158,7 +168,6 @@ final class PageReader implements AutoCloseable {
                 groupEnd += groups.get(nextGroup++).getNum_rows();
             }
             ColumnChunk chunk = groups.get(nextGroup - 1).getColumns().get(number);
-            require(chunk.getMeta_data().getPath_in_schema().equals(List.of(schema.getName())), "a column is misnamed");
             compressed = chunk.getMeta_data().getCodec() == CompressionCodec.ZSTD;
             pages = Util.readOffsetIndex(new ByteArrayInputStream(
                             read(chunk.getOffset_index_offset(), chunk.getOffset_index_length())))

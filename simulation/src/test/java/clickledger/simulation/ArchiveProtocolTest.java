@@ -10,10 +10,12 @@ import clickledger.core.clicks.archive.ArchiveFormat;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.CarriedFiles;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Sha256;
@@ -247,6 +249,50 @@ class ArchiveProtocolTest {
         assertEveryNodeHoldsExactlyTheListedFiles(1);
         assertEveryClickCostsOne();
         assertThat(restarted).isNotEmpty();
+    }
+
+    @Test
+    void aCarriedFileIsKeptOnlyOnceAMajorityHasIt() {
+        Member writer = world.group(SHARD).on(leader().id() % 3 + 1);
+        FileRef file = carriedBy(writer);
+        world.nodes().forEach(node -> cannotFetch.add(node.id()));
+
+        CompletableFuture<?> kept = world.outside().callLeader(SHARD, keep(file, writer), 5000);
+        scheduler.runFor(6000);
+
+        assertThat(kept).isCompletedExceptionally();
+    }
+
+    @Test
+    void aCarriedFileReachesTheCheckpointOfEveryReplica() {
+        Member writer = world.group(SHARD).on(leader().id() % 3 + 1);
+        Member late = world.group(SHARD).on(writer.node().id() % 3 + 1);
+        FileRef file = carriedBy(writer);
+        cannotFetch.add(late.node().id());
+        inspector.ask(SHARD, keep(file, writer));
+        inspector.ask(SHARD, keep(file, writer));
+        fill(1);
+        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(Node::start);
+        cannotFetch.clear();
+
+        List<Member> members = world.group(SHARD).members();
+        assertThat(scheduler.runUntil(() -> members.stream().allMatch(member -> names(member, file)), 60_000))
+                .isTrue();
+        assertThat(members).allMatch(member -> member.disk().has(file));
+    }
+
+    private static boolean names(Member member, FileRef file) {
+        Checkpoint checkpoint = member.disk().checkpoint();
+        return checkpoint != null && checkpoint.files().contains(file);
+    }
+
+    private static FileRef carriedBy(Member member) {
+        return member.disk().put(ArchiveNames.ofCarried("attempts", SHARD, 20_000, "0".repeat(64)), new byte[] {1, 2});
+    }
+
+    private static CarriedFiles.Keep keep(FileRef file, Member from) {
+        return new CarriedFiles.Keep(List.of(file), from.node().id());
     }
 
     private byte[] spoilDigest(byte[] entry) {

@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import clickledger.core.clicks.archive.ArchiveManifest;
-import clickledger.core.clicks.archive.ArchivedSegment;
-import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.CarriedFile;
+import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Sha256;
 import clickledger.core.ledger.Amounts;
@@ -92,8 +92,7 @@ final class ModelRecount implements World.NodeService {
     private CompletableFuture<Billed> billed(int node, ShardId shard, int period) {
         return new ReadManifest(Long.MIN_VALUE, calendar.cutMs(period))
                 .allPages(page -> world.outside().callReplica(node, shard, page, TIMEOUT_MS))
-                .thenApply(
-                        manifest -> count(manifest, shard, node, period));
+                .thenApply(manifest -> count(manifest, shard, node, period));
     }
 
     private Billed count(ArchiveManifest manifest, ShardId shard, int node, int period) {
@@ -136,8 +135,10 @@ final class ModelRecount implements World.NodeService {
         }
         byte[] content = (changes.size() + " changes, as node " + node + " found").getBytes(UTF_8);
         String sha256 = Sha256.hex(List.of(content));
-        FileRef file =
-                world.group(shard).on(node).disk().put(ArchiveNames.ofCarried("attempts", shard, period, sha256), content);
+        FileRef file = world.group(shard)
+                .on(node)
+                .disk()
+                .put(ArchiveNames.ofCarried("attempts", shard, period, sha256), content);
         return List.of(new CarriedFile(file, sha256, changes.size()));
     }
 

@@ -4,8 +4,6 @@ import static clickledger.simulation.world.Invariant.SEAL_IS_EXACT_AND_FINAL;
 
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.ledger.Amounts;
-import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.World;
 import clickledger.core.ledger.InvoiceReads.Invoice;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.InvoiceReads.ListInvoices;
@@ -13,6 +11,8 @@ import clickledger.core.ledger.InvoiceReads.ListLines;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
+import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.World;
 import clickledger.testkit.CountingModel.Change;
 import java.math.BigDecimal;
 import java.math.BigInteger;

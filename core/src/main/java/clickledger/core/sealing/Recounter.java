@@ -1,16 +1,16 @@
 package clickledger.core.sealing;
 
+import clickledger.core.clicks.archive.CarriedFile;
+import clickledger.core.clicks.archive.CarriedFiles;
+import clickledger.core.io.FileRef;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import clickledger.core.clicks.archive.CarriedFile;
-import clickledger.core.clicks.archive.CarriedFiles;
-import clickledger.core.io.FileRef;
-import clickledger.core.replica.Done;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

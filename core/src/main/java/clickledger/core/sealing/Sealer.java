@@ -120,7 +120,10 @@ final class Sealer {
                         Refusal.Code.CONFLICT, "comparing again, after " + differing.size() + " partitions differed");
             });
         }
-        return each(recounters, recounter -> recounter.keepCarried(recounts.get(recounter.shard().index())))
+        return each(
+                        recounters,
+                        recounter -> recounter.keepCarried(
+                                recounts.get(recounter.shard().index())))
                 .thenCompose(_ -> each(ledgers, ledger -> close(ledger, billed.get(ledger.index()))))
                 .thenCompose(this::hash)
                 .thenCompose(hashed -> control.propose(

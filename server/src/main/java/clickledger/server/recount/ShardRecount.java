@@ -1,5 +1,8 @@
 package clickledger.server.recount;
 
+import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.clicks.archive.CarriedFile;
+import clickledger.core.io.FileRef;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.PartitionSum;
@@ -15,32 +18,29 @@ import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.sealing.Recounting.Windows;
 import clickledger.core.sealing.Seal;
 import clickledger.recount.BrokenArchiveException;
+import clickledger.recount.CarriedRows;
 import clickledger.recount.Counts;
 import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
+import clickledger.recount.OldRows;
 import clickledger.recount.PeriodBorders;
 import clickledger.recount.PeriodRecount;
 import clickledger.recount.SegmentFiles;
 import clickledger.recount.ShardShare;
 import clickledger.recount.Totals;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import clickledger.core.clicks.archive.ArchiveNames;
-import clickledger.core.clicks.archive.CarriedFile;
-import clickledger.core.io.FileRef;
-import clickledger.recount.CarriedRows;
-import clickledger.recount.OldRows;
 import clickledger.storage.disk.Durable;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's recount of one period, in the cluster's terms. The recount module knows none of them. */
@@ -68,7 +68,13 @@ final class ShardRecount implements AutoCloseable {
         this.firstStampMs = borders.firstStampMs();
         this.cutMs = borders.cutMs();
         this.window = new ManifestWindow(archives, id, spec, period);
-        this.recount = new PeriodRecount(borders, shard, name -> archives.file(id, name), limits, scratch, new OldRows.Indexed(scratch.resolve(INDEXES)));
+        this.recount = new PeriodRecount(
+                borders,
+                shard,
+                name -> archives.file(id, name),
+                limits,
+                scratch,
+                new OldRows.Indexed(scratch.resolve(INDEXES)));
     }
 
     int period() {
@@ -180,7 +186,8 @@ final class ShardRecount implements AutoCloseable {
     private List<CarriedFile> carriedFiles() {
         if (carried == null
                 || !carried.stream()
-                        .allMatch(file -> Files.exists(archives.file(id, file.ref().name())))) {
+                        .allMatch(file ->
+                                Files.exists(archives.file(id, file.ref().name())))) {
             carried = recount.writeCarriedRows().stream().map(this::store).toList();
         }
         return carried;
@@ -191,7 +198,8 @@ final class ShardRecount implements AutoCloseable {
         try (FileChannel written = FileChannel.open(file.path(), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             written.force(true);
             CRC32C crc = new CRC32C();
-            long sizeBytes = Channels.newInputStream(written).transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), crc));
+            long sizeBytes = Channels.newInputStream(written)
+                    .transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), crc));
             FileRef ref = new FileRef(name, sizeBytes, (int) crc.getValue());
             // The copies are checked by the CRC alone, so that must be of the very bytes that the seal will name.
             Hashing.check(file.path(), file.sha256());

@@ -149,8 +149,12 @@ public final class Archive {
                 .mapToObj(this::whenSafeToName)
                 .toList();
         return CompletableFuture.allOf(segments.toArray(CompletableFuture<?>[]::new))
-                .thenCombine(carried.onceHeld(), (_, files) -> new ArchiveState(
-                        days, segments.stream().map(CompletableFuture::join).toList(), files.isEmpty() ? null : files));
+                .thenCombine(
+                        carried.onceHeld(),
+                        (_, files) -> new ArchiveState(
+                                days,
+                                segments.stream().map(CompletableFuture::join).toList(),
+                                files.isEmpty() ? null : files));
     }
 
     /** A file that the last checkpoint named may be lost for good. Waiting for it would only keep the log from being trimmed. */

@@ -4,11 +4,11 @@ import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
-import clickledger.core.io.Wire;
 import clickledger.core.io.Since;
-import org.jspecify.annotations.Nullable;
+import clickledger.core.io.Wire;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The archive's part of a checkpoint.
@@ -16,7 +16,10 @@ import java.util.stream.Stream;
  * @param listed the segments that follow those of the days
  * @param carried the {@link CarriedFiles} that no day names yet; null if there are none
  */
-public record ArchiveState(List<Day> days, List<ArchivedSegment> listed, @Since(1) @Nullable List<Carried> carried) {
+public record ArchiveState(
+        List<Day> days,
+        List<ArchivedSegment> listed,
+        @Since(1) @Nullable List<Carried> carried) {
     public static final ArchiveState EMPTY = new ArchiveState(List.of(), List.of());
 
     public ArchiveState(List<Day> days, List<ArchivedSegment> listed) {
@@ -39,7 +42,7 @@ public record ArchiveState(List<Day> days, List<ArchivedSegment> listed, @Since(
         return carried == null ? List.of() : carried;
     }
 
-    /** @param segment the one that was open when the file was logged, whose day will name it */
+    /** A file, and the segment that was open when it was logged. The part of that segment's day will name it. */
     public record Carried(long segment, FileRef file) {}
 
     /**
@@ -52,9 +55,11 @@ public record ArchiveState(List<Day> days, List<ArchivedSegment> listed, @Since(
         private record Lines(List<ArchivedSegment> segments) {}
 
         public static Day write(FileStore store, int period, List<ArchivedSegment> segments, List<FileRef> carried) {
-        List<FileRef> files = Stream.concat(segments.stream()
-                .flatMap(segment -> segment.files().stream())
-                .map(ArchiveFile::ref), carried.stream())
+            List<FileRef> files = Stream.concat(
+                            segments.stream()
+                                    .flatMap(segment -> segment.files().stream())
+                                    .map(ArchiveFile::ref),
+                            carried.stream())
                     .toList();
             FileRef part =
                     CheckpointPart.write(store, ArchiveNames.ofDay(period), Wire.pack(new Lines(segments)), files);

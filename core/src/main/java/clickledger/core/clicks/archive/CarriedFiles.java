@@ -15,8 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.CRC32C;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 
 /**
  * Keeps each {@link CarriedFile} as long as the archive. A recount leaves it in one replica's folder. The leader has a
@@ -59,8 +59,7 @@ public final class CarriedFiles {
 
     CompletableFuture<Done> keep(Keep request) {
         Copy copy = new Copy(request.files(), request.fromNode());
-        return Majority.of(
-                        context, node -> context.shards().callReplica(node, context.shard(), copy, COPY_TIMEOUT_MS))
+        return Majority.of(context, node -> context.shards().callReplica(node, context.shard(), copy, COPY_TIMEOUT_MS))
                 .thenCompose(_ -> context.log(new Kept(request.files())))
                 .thenApply(_ -> Done.DONE);
     }

@@ -15,7 +15,12 @@ final class DayCloser {
     private final LongSupplier archivedThroughMs;
     private boolean writing;
 
-    DayCloser(ReplicaContext context, Catalog catalog, LocalCopies copies, CarriedFiles carried, LongSupplier archivedThroughMs) {
+    DayCloser(
+            ReplicaContext context,
+            Catalog catalog,
+            LocalCopies copies,
+            CarriedFiles carried,
+            LongSupplier archivedThroughMs) {
         this.context = context;
         this.catalog = catalog;
         this.copies = copies;
@@ -38,7 +43,8 @@ final class DayCloser {
                 .takeWhile(segment -> segment.firstStampMs() < cutMs)
                 .toList();
         List<FileRef> carriedFiles = carried.before(segments.getLast().number() + 1);
-        if (segments.stream().allMatch(segment -> copies.holdsListed(segment.number())) && carried.holds(carriedFiles)) {
+        if (segments.stream().allMatch(segment -> copies.holdsListed(segment.number()))
+                && carried.holds(carriedFiles)) {
             writing = true;
             context.loop()
                     .orStop(context.loop()
