@@ -22,11 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import clickledger.recount.Scratch;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Writes one shard's archive for 60 days with old voids and a probe, and three endings of a few days to it. It prints
- * what recounting and exporting the last day of each costs, and checks the totals. Arguments: a folder, rows a day,
+ * what recounting and exporting the last day of each costs, and checks the totals. The first line is for a node that has no indexes yet. Arguments: a folder, rows a day,
  * threads and rounds. The archive stays in the folder for the next run. For Linux.
  */
 final class OldVoidsBenchmark {
@@ -78,17 +80,27 @@ final class OldVoidsBenchmark {
         for (int day = 0; day < HISTORY_DAYS; day++) {
             history.add(day(day, true, true));
         }
-        Map<Ending, List<Day>> endings = new TreeMap<>();
-        for (Ending ending : Ending.values()) {
-            List<Day> days = new ArrayList<>(history);
-            for (int day = HISTORY_DAYS; day < HISTORY_DAYS + ENDING_DAYS; day++) {
-                days.add(day(day, ending.voids, ending.probes));
-            }
-            endings.put(ending, days);
-        }
-        for (int round = 0; round < rounds; round++) {
+        try (Scratch scratch = new Scratch(folder)) {
+            System.out.println("COLD  " + recount(history, scratch.resolve("history")));
+            Map<Ending, List<Day>> endings = new TreeMap<>();
             for (Ending ending : Ending.values()) {
-                measure(ending, endings.get(ending));
+                Path work = linkTree(scratch.resolve("history"), scratch.resolve(ending.name()));
+                List<Day> days = new ArrayList<>(history);
+                for (int day = HISTORY_DAYS; day < HISTORY_DAYS + ENDING_DAYS; day++) {
+                    if (day > HISTORY_DAYS) {
+                        recount(days, work);
+                    }
+                    days.add(day(day, ending.voids, ending.probes));
+                }
+                endings.put(ending, days);
+            }
+            for (int round = 0; round < rounds; round++) {
+                for (Ending ending : Ending.values()) {
+                    // Each round starts from the indexes that the day before left.
+                    Path work = linkTree(scratch.resolve(ending.name()), scratch.resolve("round"));
+                    System.out.printf("%-5s %s%n", ending, recount(endings.get(ending), work));
+                    Scratch.delete(work);
+                }
             }
         }
     }
@@ -111,20 +123,33 @@ final class OldVoidsBenchmark {
         return JsonMapper.shared().readValue(file, Day.class);
     }
 
-    private void measure(Ending ending, List<Day> days) throws IOException {
+    /** Does all that a node does for the last day's seal, and says what that cost. */
+    private String recount(List<Day> days, Path work) throws IOException {
         int period = FIRST_PERIOD + days.size() - 1;
         List<ArchivedSegment> segments =
                 days.stream().flatMap(day -> day.segments().stream()).toList();
         RecountBenchmark.Archives archives = new RecountBenchmark.Archives(store.directory(), segments);
-        archives.throughMs = SPEC.calendar().cutMs(period);
         long startCpuNs = RecountBenchmark.cpuNs();
         long startBytes = bytesRead();
         Result result;
-        try (ShardRecount recount = new ShardRecount(SPEC, SHARD, period, archives, limits, folder.resolve("work"))) {
+        try (ShardRecount recount = new ShardRecount(SPEC, SHARD, period, archives, limits, work)) {
+            archives.throughMs = SPEC.calendar().cutMs(period) - RecountBenchmark.HEAD_START_MS;
+            recount.advance().indexAhead();
+            archives.throughMs = SPEC.calendar().cutMs(period);
             result = recount.finish().result();
         }
         double cpuSeconds = (RecountBenchmark.cpuNs() - startCpuNs) / 1e9;
-        long read = bytesRead() - startBytes;
+        long readBytes = bytesRead() - startBytes;
+        return "%,d clicks, %,d old voids: %.1f s of CPU, %,d MB read, %,.1f MB to export"
+                .formatted(
+                        checkedBill(days, period, result).clicks(),
+                        result.priorPeriods().voided(),
+                        cpuSeconds,
+                        readBytes / 1_000_000,
+                        exportedBytes(segments, result.archive()) / 1e6);
+    }
+
+    private static Bill checkedBill(List<Day> days, int period, Result result) {
         Bill billed = result.partitions().stream()
                 .map(PartitionSum::total)
                 .map(sum -> new Bill(sum.clicks(), sum.costMicros().longValueExact()))
@@ -133,29 +158,37 @@ final class OldVoidsBenchmark {
                 .map(day -> day.bills().getOrDefault(period, new Bill(0, 0)))
                 .reduce(new Bill(0, 0), Bill::plus);
         if (!billed.equals(expected)) {
-            throw new IllegalStateException(ending + " bills " + billed + ", not " + expected);
+            throw new IllegalStateException("period " + period + " bills " + billed + ", not " + expected);
         }
-        Seal.ArchiveCut cut = result.archive();
-        long exported = 0;
-        for (ArchivedSegment segment : segments) {
-            exported += size(segment.attempts(), cut.attempts(), segment)
-                    + size(segment.verdicts(), cut.verdicts(), segment);
-        }
-        System.out.printf(
-                "%-5s %,d clicks, %,d voids of earlier days: %.1f s of CPU, %,d MB read, %,d MB in %,d files to export%n",
-                ending,
-                billed.clicks(),
-                result.priorPeriods().voided(),
-                cpuSeconds,
-                read / 1_000_000,
-                exported / 1_000_000,
-                cut.files());
+        return billed;
     }
 
-    private static long size(ArchiveFile file, List<Seal.Segments> ranges, ArchivedSegment segment) {
-        return file != null && ranges.stream().anyMatch(range -> range.holds(segment.number()))
-                ? file.ref().sizeBytes()
-                : 0;
+    /** Without the ledger's tables. */
+    private static long exportedBytes(List<ArchivedSegment> segments, Seal.ArchiveCut cut) {
+        long bytes = cut.carried().stream().mapToLong(file -> file.ref().sizeBytes()).sum();
+        for (ArchivedSegment segment : segments) {
+            for (ArchiveFile file : segment.files()) {
+                List<Seal.Segments> ranges = file.equals(segment.attempts()) ? cut.attempts() : cut.verdicts();
+                if (ranges.stream().anyMatch(range -> range.holds(segment.number()))) {
+                    bytes += file.ref().sizeBytes();
+                }
+            }
+        }
+        return bytes;
+    }
+
+    private static Path linkTree(Path from, Path to) throws IOException {
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Path link = to.resolve(from.relativize(path));
+                if (Files.isDirectory(path)) {
+                    Files.createDirectories(link);
+                } else {
+                    Files.createLink(link, path);
+                }
+            }
+        }
+        return to;
     }
 
     /** What the process has read, from the page cache or the disk. */

@@ -31,7 +31,7 @@ import java.util.stream.LongStream;
 final class RecountBenchmark {
     private static final int PERIOD = 21_000;
     private static final long GRACE_MS = 22_500_000;
-    private static final long HEAD_START_MS = 1_800_000;
+    static final long HEAD_START_MS = 1_800_000;
     private static final int SEGMENTS_A_DAY = 288;
 
     private RecountBenchmark() {}
