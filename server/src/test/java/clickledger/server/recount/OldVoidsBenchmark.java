@@ -11,6 +11,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.sealing.Seal;
 import clickledger.recount.Limits;
+import clickledger.recount.Scratch;
 import clickledger.server.recount.VoidedTraffic.Bill;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import clickledger.recount.Scratch;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -165,7 +165,8 @@ final class OldVoidsBenchmark {
 
     /** Without the ledger's tables. */
     private static long exportedBytes(List<ArchivedSegment> segments, Seal.ArchiveCut cut) {
-        long bytes = cut.carried().stream().mapToLong(file -> file.ref().sizeBytes()).sum();
+        long bytes =
+                cut.carried().stream().mapToLong(file -> file.ref().sizeBytes()).sum();
         for (ArchivedSegment segment : segments) {
             for (ArchiveFile file : segment.files()) {
                 List<Seal.Segments> ranges = file.equals(segment.attempts()) ? cut.attempts() : cut.verdicts();
