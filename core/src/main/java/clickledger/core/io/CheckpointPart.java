@@ -1,5 +1,6 @@
 package clickledger.core.io;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -20,10 +21,11 @@ public record CheckpointPart(int version, byte[] state, List<FileRef> files) {
         }
         try (CheckedFile.Writer writer = new CheckedFile.Writer(store, name)) {
             writer.write(Wire.pack(new CheckpointPart(VERSION, state, files)));
-            FileRef written = writer.finish();
+FileRef written = writer.finish();
+CheckpointPart stored = read(store, written);
             // Copies and backups follow a part to its files, sooner than the replicas have compared it.
-            if (!read(store, written).files().equals(files)) {
-                throw new IllegalStateException(name + " was written with other files than it should name");
+            if (!stored.files().equals(files) || !Arrays.equals(stored.state(), state)) {
+                throw new IllegalStateException(name + " reads back as something else");
             }
             return written;
         }
