@@ -191,7 +191,6 @@ final class Schedule {
             new ChainAudit(inspector)
                     .check(inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal());
         }
-        new MendAudit(inspector).run();
     }
 
     private long auditSeals(List<Truth> truths, long endMs) {

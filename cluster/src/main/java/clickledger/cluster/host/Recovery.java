@@ -6,7 +6,6 @@ import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.io.FormatException;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -187,7 +186,7 @@ final class Recovery {
             try {
                 factory.claims(shard, offered.checkpoint());
                 return true;
-            } catch (FormatException _) {
+            } catch (RuntimeException _) {
                 return false;
             }
         }

@@ -20,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 final class Witness {
     private static final long INTERVAL_MS = 5000;
 
+    /** A replica that starts from a wrong checkpoint should know it before it leads, or is copied. */
+    private static final long FIRST_MS = 200;
+
     /** Many minutes of claims, beside all those of a checkpoint. */
     private static final int REMEMBERED = 4096;
 
@@ -37,6 +40,8 @@ final class Witness {
     private final SequencedMap<String, Claim> made = new LinkedHashMap<>();
 
     private final Set<Claim> unconfirmed = new LinkedHashSet<>();
+
+    private long rounds;
 
     Witness(ReplicaRun run, HostServices services) {
         this.run = run;
@@ -67,7 +72,9 @@ final class Witness {
     void compareRegularly() {
         Futures.orLog(Steps.repeat(
                 () -> !run.ending.isDone(),
-                () -> services.loop().after(INTERVAL_MS).thenCompose(_ -> compare())));
+                () -> services.loop()
+                        .after(rounds++ == 0 ? FIRST_MS : INTERVAL_MS)
+                        .thenCompose(_ -> compare())));
     }
 
     private CompletableFuture<Done> compare() {

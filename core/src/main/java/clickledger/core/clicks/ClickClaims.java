@@ -9,19 +9,13 @@ import clickledger.core.replica.Derived;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What sound replicas of a click shard have alike in their checkpoints. Undelivered batches and the sketch of hot ads are not among it. */
 final class ClickClaims {
-    /** Files that were mended or rebuilt have other names, since each replica decides when to make those. */
-    private static final Pattern LOCATOR = Pattern.compile("ids-\\d+\\.locator");
-
-    private static final Pattern VERDICT_RUN = Pattern.compile("histories-\\d+-\\d+\\.run");
-
     private ClickClaims() {}
 
-    static List<Claim> of(Checkpoint checkpoint) {
+    static List<Claim> of(ClickShard.Builder parts, Checkpoint checkpoint) {
         SavedShard saved = SavedShard.decode(checkpoint.state());
         Set<FileRef> listed = new HashSet<>(checkpoint.files());
         if (!listed.containsAll(saved.archive().files())
@@ -44,8 +38,8 @@ final class ClickClaims {
                 counted.reinstated());
         return Stream.of(
                         Stream.of(Claim.ofState(checkpoint, totals)),
-                        files(Derived.ID_INDEX, checkpoint, LOCATOR),
-                        files(Derived.VERDICT_RUN, checkpoint, VERDICT_RUN),
+                        Stream.ofNullable(saved.ids()).flatMap(state -> parts.ids().claims(state).stream()),
+                        Stream.ofNullable(saved.verdicts()).flatMap(state -> parts.verdicts().claims(state).stream()),
                         Claim.ofNewest(
                                 Derived.MANIFEST,
                                 saved.archive().days(),
@@ -56,12 +50,5 @@ final class ClickClaims {
                                 segment -> "the listing of segment " + segment.number()))
                 .flatMap(claims -> claims)
                 .toList();
-    }
-
-    private static Stream<Claim> files(Derived kind, Checkpoint checkpoint, Pattern names) {
-        List<FileRef> files = checkpoint.files().stream()
-                .filter(file -> names.matcher(file.name()).matches())
-                .toList();
-        return Claim.ofNewest(kind, files, FileRef::name);
     }
 }

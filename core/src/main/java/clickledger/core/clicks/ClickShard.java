@@ -56,7 +56,7 @@ public final class ClickShard implements Replica {
 
         @Override
         public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
-            return ClickClaims.of(checkpoint);
+            return ClickClaims.of(this, checkpoint);
         }
 
         @Override

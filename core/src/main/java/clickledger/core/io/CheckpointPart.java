@@ -21,8 +21,8 @@ public record CheckpointPart(int version, byte[] state, List<FileRef> files) {
         }
         try (CheckedFile.Writer writer = new CheckedFile.Writer(store, name)) {
             writer.write(Wire.pack(new CheckpointPart(VERSION, state, files)));
-FileRef written = writer.finish();
-CheckpointPart stored = read(store, written);
+            FileRef written = writer.finish();
+            CheckpointPart stored = read(store, written);
             // Copies and backups follow a part to its files, sooner than the replicas have compared it.
             if (!stored.files().equals(files) || !Arrays.equals(stored.state(), state)) {
                 throw new IllegalStateException(name + " reads back as something else");

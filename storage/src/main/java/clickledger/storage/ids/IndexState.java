@@ -8,8 +8,11 @@ import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Derived;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The index's checkpoint state. It is packed by hand, since a busy shard has 40,000 segments.
@@ -33,26 +36,54 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
     }
 
     static IndexState decode(byte[] state, FileStore store, ArchivedRows archive) {
-        ByteReader in = new ByteReader(state);
-        FormatVersion.require("the id index's checkpoint", in.readUnsigned(), FORMAT);
-        long firstKept = in.readUnsigned();
-        Borders borders = new Borders(firstKept, in.readUnsigned());
-        long nextPosition = in.readUnsigned();
-        List<Segment> segments = new ArrayList<>();
+        Stored stored = Stored.parse(state);
+        return new IndexState(
+                stored.borders(),
+                stored.nextPosition(),
+                stored.lines().stream()
+                        .map(line -> new Segment(store, archive, line.info(), line.newIds(), line.locator()))
+                        .toList());
+    }
 
-        for (long number = firstKept; in.hasMore(); number++) {
-            SegmentInfo info = new SegmentInfo(
-                    number,
-                    in.readUnsigned(),
-                    (int) in.readUnsigned(),
-                    (int) in.readUnsigned(),
-                    in.readUnsigned(),
-                    in.readUnsigned());
-            int newIds = (int) in.readUnsigned();
+    /** Each replica mends its locators when it gets to it, so a mended one is no claim. */
+    static List<Claim> claims(byte[] state) {
+        Stored stored = Stored.parse(state);
+        List<StoredSegment> unmended = stored.lines().stream()
+                .filter(line -> Formats.mendsOf(line.locator().name()) == 0)
+                .toList();
+        long open = stored.borders().firstKept() + stored.lines().size();
+        return Stream.concat(
+                        Claim.ofNewest(
+                                Derived.ID_INDEX,
+                                unmended,
+                                line -> line.locator().name()),
+                        Stream.of(Claim.of(
+                                Derived.ID_INDEX, "the first position of segment " + open, stored.nextPosition())))
+                .toList();
+    }
 
-            segments.add(new Segment(store, archive, info, newIds, readLocator(in, number)));
+    private record StoredSegment(SegmentInfo info, int newIds, FileRef locator) {}
+
+    private record Stored(Borders borders, long nextPosition, List<StoredSegment> lines) {
+        static Stored parse(byte[] state) {
+            ByteReader in = new ByteReader(state);
+            FormatVersion.require("the id index's checkpoint", in.readUnsigned(), FORMAT);
+            long firstKept = in.readUnsigned();
+            Borders borders = new Borders(firstKept, in.readUnsigned());
+            long nextPosition = in.readUnsigned();
+            List<StoredSegment> lines = new ArrayList<>();
+            for (long number = firstKept; in.hasMore(); number++) {
+                SegmentInfo info = new SegmentInfo(
+                        number,
+                        in.readUnsigned(),
+                        (int) in.readUnsigned(),
+                        (int) in.readUnsigned(),
+                        in.readUnsigned(),
+                        in.readUnsigned());
+                lines.add(new StoredSegment(info, (int) in.readUnsigned(), readLocator(in, number)));
+            }
+            return new Stored(borders, nextPosition, lines);
         }
-        return new IndexState(borders, nextPosition, List.copyOf(segments));
     }
 
     /** Writes the locators that are still unwritten. */

@@ -16,6 +16,7 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Claim;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -92,6 +93,11 @@ public final class SegmentedIdIndex implements IdIndex {
         @Override
         public IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
             return new SegmentedIdIndex(settings(spec), files, archive, state);
+        }
+
+        @Override
+        public List<Claim> claims(byte[] state) {
+            return IndexState.claims(state);
         }
 
         @Override

@@ -1,7 +1,5 @@
 package clickledger.storage.runs;
 
-import java.util.Arrays;
-import java.util.stream.LongStream;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -18,8 +16,10 @@ import clickledger.core.ledger.store.Statement;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Mends;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** Keeps a ledger replica's runs and statements as packed files. {@code docs/internals/ledger.md} has the format. */
 public final class PackedRunStore implements RunStore {
@@ -68,23 +68,32 @@ public final class PackedRunStore implements RunStore {
         String name = "publishes-" + firstPublish + "-" + lastPublish + ".run";
         if (runs.size() == 1) {
             Run copy = ((PackedRun) runs.getFirst()).copyTo(files, name);
-return copy.file().crc32c() == runs.getFirst().file().crc32c() ? copy : refuse("writing " + name + " changed a byte"); }
+            return copy.file().crc32c() == runs.getFirst().file().crc32c()
+                    ? copy
+                    : refuse("writing " + name + " changed a byte");
+        }
         PackedRun merged = withRightRollUps(write(files, name, runs, rollUps), sums -> write(files, name, runs, sums));
         // No recount looks at a sealed period again. The replica restarts from the runs that it has, and merges anew.
         if (merged.fingerprint() != runs.stream().mapToLong(Run::fingerprint).sum()) {
-return refuse("merging into " + name + " changed an entry");
-}
-return runs.stream().allMatch(run -> hasPublishesOf(merged, (PackedRun) run)) ? merged : refuse("merging into " + name + " changed a publish");
-}
+            return refuse("merging into " + name + " changed an entry");
+        }
+        return runs.stream().allMatch(run -> hasPublishesOf(merged, (PackedRun) run))
+                ? merged
+                : refuse("merging into " + name + " changed a publish");
+    }
 
-private static boolean hasPublishesOf(PackedRun merged, PackedRun input) {
-return LongStream.rangeClosed(input.summary().firstPublish(), input.summary().lastPublish()).allMatch(number -> merged.watermarkMs(number) == input.watermarkMs(number) && merged.recordedAtMs(number) == input.recordedAtMs(number) && Arrays.equals(merged.encodedPublish(number), input.encodedPublish(number)));
-}
+    private static boolean hasPublishesOf(PackedRun merged, PackedRun input) {
+        return LongStream.rangeClosed(
+                        input.summary().firstPublish(), input.summary().lastPublish())
+                .allMatch(number -> merged.watermarkMs(number) == input.watermarkMs(number)
+                        && merged.recordedAtMs(number) == input.recordedAtMs(number)
+                        && Arrays.equals(merged.encodedPublish(number), input.encodedPublish(number)));
+    }
 
-private Run refuse(String problem) {
-mends.mended(Derived.LEDGER_RUN, problem + ", so the replica starts again");
-throw new IllegalStateException(problem);
-}
+    private Run refuse(String problem) {
+        mends.mended(Derived.LEDGER_RUN, problem + ", so the replica starts again");
+        throw new IllegalStateException(problem);
+    }
 
     /** A second try mends a passing fault, and gives the bytes that other replicas have. After a bug, reads do without. */
     private PackedRun withRightRollUps(

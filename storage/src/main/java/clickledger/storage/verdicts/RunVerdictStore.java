@@ -8,6 +8,8 @@ import clickledger.core.io.Wire;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.ReplicaContext;
 import com.dynatrace.hash4j.hashing.Hasher64;
@@ -34,6 +36,17 @@ public final class RunVerdictStore implements VerdictStore {
         public VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs) {
             return new RunVerdictStore(
                     context.files(), context.loop(), context.spec().hashKey(), state, stampMs);
+        }
+
+        @Override
+        public List<Claim> claims(byte[] state) {
+            // A rebuilt run's bytes depend on what its replica had lost.
+            List<RunInfo> written = Wire.unpack(state, State.class).runs().stream()
+                    .filter(run -> !run.file().name().equals(run.span().rebuiltFileName()))
+                    .toList();
+            return Claim.ofNewest(
+                            Derived.VERDICT_RUN, written, run -> run.file().name())
+                    .toList();
         }
 
         @Override

@@ -68,7 +68,8 @@ final class LocalCopies implements ArchivedRows {
         List<String> wanted = names(listed);
         Set<String> present = loose(number);
         List<FileRef> files = listed.files().stream().map(ArchiveFile::ref).toList();
-        boolean sameBytes = files.stream().allMatch(file -> file.equals(arrivals.get(file.name())) && !isBeingReplaced(file));
+        boolean sameBytes =
+                files.stream().allMatch(file -> file.equals(arrivals.get(file.name())) && !isBeingReplaced(file));
         if (holdsListed(number) || (present.containsAll(wanted) && sameBytes)) {
             present.forEach(arrivals::remove);
             held.put(number, listed);
@@ -88,11 +89,14 @@ final class LocalCopies implements ArchivedRows {
     }
 
     /** By a slow copy of a rejected file that has its name. */
-private boolean isBeingReplaced(FileRef file) {
-return copying.keySet().stream().flatMap(segment -> segment.files().stream()).map(ArchiveFile::ref).anyMatch(other -> other.name().equals(file.name()) && !other.equals(file));
-}
+    private boolean isBeingReplaced(FileRef file) {
+        return copying.keySet().stream()
+                .flatMap(segment -> segment.files().stream())
+                .map(ArchiveFile::ref)
+                .anyMatch(other -> other.name().equals(file.name()) && !other.equals(file));
+    }
 
-/** For a file from before a restart, which may be the very one that this replica restarted for. */
+    /** For a file from before a restart, which may be the very one that this replica restarted for. */
     private void readThrough(long number, FileRef file) {
         context.loop().whenDone(context.loop().background(() -> context.files().holds(file)), (sound, failure) -> {
             if (failure == null && sound && !holdsListed(number)) {

@@ -7,6 +7,7 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Claim;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -26,6 +27,9 @@ public interface IdIndex extends AutoCloseable {
     interface Factory {
         /** Starts from an {@link IdCheckpoint#state}, or empty. */
         IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state);
+
+        /** What sound replicas have alike in an {@link IdCheckpoint#state}. */
+        List<Claim> claims(byte[] state);
 
         /** The state of an index that knows nothing before this segment, which starts at this position. */
         byte[] stateBefore(long segment, long position);

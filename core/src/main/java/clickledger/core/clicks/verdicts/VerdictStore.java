@@ -4,6 +4,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Claim;
 import clickledger.core.replica.ReplicaContext;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,9 @@ public interface VerdictStore {
     interface Factory {
         /** Starts from the state that {@link #flush} gave, or empty. */
         VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs);
+
+        /** What sound replicas have alike in such a state. */
+        List<Claim> claims(byte[] state);
 
         /** Begins to make the lost files of a state again. No store may be open on the files. Null if none is its own. */
         @Nullable
