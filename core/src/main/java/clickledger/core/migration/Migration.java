@@ -36,7 +36,12 @@ public final class Migration {
         return state;
     }
 
-    /** It takes one of 0.1.0 too, which may lie among newer backups, but see {@link #requireRestorable}. */
+    /** The verdicts on one click id, as a run holds them. */
+public static byte[] verdictHistory(byte[] old) {
+return OldHistory.translate(old);
+}
+
+/** It takes one of 0.1.0 too, which may lie among newer backups, but see {@link #requireRestorable}. */
     public static Snapshot snapshot(Snapshot old) {
         List<Checkpoint> checkpoints = new ArrayList<>();
         for (ShardId shard : old.spec().allShards()) {

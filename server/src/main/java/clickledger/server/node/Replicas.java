@@ -1,4 +1,5 @@
 package clickledger.server.node;
+import clickledger.core.migration.Migration;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.members.Roster;
@@ -37,7 +38,7 @@ public final class Replicas {
                                 config.idBytes() / clickReplicasPerNode(config),
                                 config.heapBytes() * 3 / 8 / clickReplicasPerNode(config),
                                 ID_READERS),
-                        RunVerdictStore.FACTORY,
+                        RunVerdictStore.factory(Migration::verdictHistory),
                         new ParquetArchive());
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(config.heapBytes()));
             case CONTROL ->

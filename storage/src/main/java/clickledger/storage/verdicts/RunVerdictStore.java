@@ -1,4 +1,5 @@
 package clickledger.storage.verdicts;
+import java.util.function.UnaryOperator;
 
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
@@ -31,11 +32,18 @@ public final class RunVerdictStore implements VerdictStore {
     @Format("verdicts.checkpoint")
     record State(long nextGeneration, List<RunInfo> runs) {}
 
-    public static final Factory FACTORY = new Factory() {
+    public static final Factory FACTORY = factory(UnaryOperator.identity());
+
+/** Its stores give each value that they read from a run to {@code migrate} first. */
+public static Factory factory(UnaryOperator<byte[]> migrate) {
+return new Migrating(migrate);
+}
+
+private record Migrating(UnaryOperator<byte[]> migrate) implements Factory {
         @Override
         public VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs) {
             return new RunVerdictStore(
-                    context.files(), context.loop(), context.spec().hashKey(), state, stampMs);
+                    context.files(), context.loop(), context.spec().hashKey(), state, stampMs, migrate);
         }
 
         @Override
@@ -55,13 +63,12 @@ public final class RunVerdictStore implements VerdictStore {
             List<RunInfo> wanted = saved.runs().stream()
                     .filter(run -> lost.contains(run.file()))
                     .toList();
-            return wanted.isEmpty() ? null : new RunRebuild(files, spec.hashKey(), saved, wanted);
-        }
-    };
+            return wanted.isEmpty() ? null : new RunRebuild(files, spec.hashKey(), saved, wanted); } }
 
     private final FileStore files;
     private final Loop loop;
     private final Hasher64 hasher;
+private final UnaryOperator<byte[]> migrate;
     private final WaitingIds waiting = new WaitingIds();
 
     /** Oldest first. The last is open, and the others are frozen. */
@@ -73,6 +80,11 @@ public final class RunVerdictStore implements VerdictStore {
     private @Nullable RunMerge merging;
 
     RunVerdictStore(FileStore files, Loop loop, long hashKey, byte @Nullable [] stored, long stampMs) {
+this(files, loop, hashKey, stored, stampMs, UnaryOperator.identity());
+}
+
+private RunVerdictStore(FileStore files, Loop loop, long hashKey, byte @Nullable [] stored, long stampMs, UnaryOperator<byte[]> migrate) {
+this.migrate = migrate;
         this.files = files;
         this.loop = loop;
         hasher = Hashing.komihash5_0(hashKey);
@@ -108,9 +120,7 @@ public final class RunVerdictStore implements VerdictStore {
             }
         }
         for (int i = runs.size() - 1; i >= 0; i--) {
-            byte[] value = runs.get(i).get(hash, packedId);
-            if (value != null) {
-                return value;
+            byte[] value = runs.get(i).get(hash, packedId); if (value != null) { return migrate.apply(value);
             }
         }
         return null;

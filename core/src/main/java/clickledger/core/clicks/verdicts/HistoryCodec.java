@@ -1,4 +1,5 @@
 package clickledger.core.clicks.verdicts;
+import clickledger.core.io.FormatException;
 
 import clickledger.core.clicks.verdicts.VerdictKey.State;
 import clickledger.core.io.ByteReader;
@@ -13,10 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a {@link VerdictHistory}: a zero, its stamp, then the clicks, the keys and the verdicts to tell, each
- * list after its length. Times are stored as ages and positions as steps, which are short. One of {@link Version1Codec version 1}
- * starts with its stamp, which is never zero.
+ * list after its length. Times are stored as ages and positions as steps, which are short. 
  */
-final class HistoryCodec {
+public final class HistoryCodec {
     private static final List<State> STATES = List.of(State.WITHDRAWN, State.WAITING, State.STANDING);
     private static final int STATE_MASK = 3;
     private static final int HAS_EVENT_TIME = 4;
@@ -29,7 +29,7 @@ final class HistoryCodec {
 
     private HistoryCodec() {}
 
-    static byte[] encode(VerdictHistory history, long stampMs) {
+    public static byte[] encode(VerdictHistory history, long stampMs) {
         return new Writer(history, stampMs).write();
     }
 
@@ -38,20 +38,22 @@ final class HistoryCodec {
         if (stored == null) {
             return new VerdictHistory();
         }
-        boolean isVersion1 = stored[0] != 0;
-        ByteReader in = new ByteReader(stored, isVersion1 ? 0 : 1, stored.length);
+        if (stored[0] != 0) {
+throw new FormatException("a verdict history of 0.2.0 was not translated");
+}
+ByteReader in = new ByteReader(stored, 1, stored.length);
         long stampMs = in.readSigned();
         if (nowMs - stampMs > VerdictStore.RETENTION_MS) {
             return new VerdictHistory();
         }
-        return isVersion1 ? new Version1Codec(in, stampMs).read() : new Reader(in, stampMs).read();
+        return new Reader(in, stampMs).read();
     }
 
-    static Charge readCharge(ByteReader in, long stampMs) {
+    public static Charge readCharge(ByteReader in, long stampMs) {
         return new Charge(in.readUnsigned(), in.readUnsigned(), stampMs - in.readSigned(), in.readUnsigned());
     }
 
-    static long readAge(ByteReader in, long stampMs) {
+    public static long readAge(ByteReader in, long stampMs) {
         long age = in.readUnsigned();
         return age == 0 ? VerdictKey.NEVER : 1 + stampMs - age;
     }

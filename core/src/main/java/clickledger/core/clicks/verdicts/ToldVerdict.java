@@ -21,7 +21,7 @@ public record ToldVerdict(
         return new ToldVerdict(stored, status, found, now, withdrawn, false);
     }
 
-    ToldVerdict withdrawnAt(Moment now) {
+    public ToldVerdict withdrawnAt(Moment now) {
         return new ToldVerdict(stored, status, click, tookEffect, now, waitedUntold);
     }
 }

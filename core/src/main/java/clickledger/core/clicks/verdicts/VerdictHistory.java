@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
  * The verdicts on one click id, and the rules that decide what the next one does. It is read and written whole for each
  * verdict, so it holds no text, and each of its parts has a bound.
  */
-final class VerdictHistory {
+public final class VerdictHistory {
     /** Repeats and rejected verdicts may fill half of it, so that they don't hide a later change. */
     static final int MAX_TOLD = 200;
 
@@ -31,15 +31,15 @@ final class VerdictHistory {
     final Map<UUID, VerdictKey> keys = new LinkedHashMap<>();
 
     /** How many voids stand on each void click. A void too old to be retracted still counts, though its key moved on. */
-    final Map<Charge, Long> standing = new LinkedHashMap<>();
+    public final Map<Charge, Long> standing = new LinkedHashMap<>();
 
     /** The first verdicts, for the click's story. */
-    final List<ToldVerdict> told = new ArrayList<>();
+    public final List<ToldVerdict> told = new ArrayList<>();
 
     /** When a key was last shed. */
     long shedMs = VerdictKey.NEVER;
 
-    VerdictKey key(UUID id) {
+    public VerdictKey key(UUID id) {
         return keys.computeIfAbsent(id, _ -> new VerdictKey());
     }
 

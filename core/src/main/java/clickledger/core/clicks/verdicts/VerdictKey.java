@@ -12,11 +12,11 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of one verdict id on one click id. */
-final class VerdictKey {
+public final class VerdictKey {
     /** The stamp of something that never happened. */
     static final long NEVER = Long.MIN_VALUE / 2;
 
-    enum State {
+    public enum State {
         /** It was retracted, or there is no void. */
         WITHDRAWN,
         /** It has found no click, whether or not it may still take one. */
@@ -24,31 +24,29 @@ final class VerdictKey {
         STANDING
     }
 
-    long lastVoidMs = NEVER;
-    long lastRetractionMs = NEVER;
+    public long lastVoidMs = NEVER;
+    public long lastRetractionMs = NEVER;
 
     /** The stamp of the latest void that was no duplicate. The fields below describe that void. */
-    long voidMs = NEVER;
+    public long voidMs = NEVER;
 
-    long voidPosition;
+    public long voidPosition;
 
-    @Nullable
-    Long eventTimeMs;
+    public @Nullable Long eventTimeMs;
 
     @Nullable
     Long advertiserId;
 
     /** As a void of version 1 does while it waits. */
-    boolean takesAnyClick;
+    public boolean takesAnyClick;
 
-    State state = State.WITHDRAWN;
+    public State state = State.WITHDRAWN;
 
     /** The click that it keeps void. While it waits, the one that a duplicate would repeat, if it may name that. */
-    @Nullable
-    Charge click;
+    public @Nullable Charge click;
 
     /** 128 bits of its hash stand for a verdict id, which may have 512 bytes. */
-    static UUID idOf(String verdictId) {
+    public static UUID idOf(String verdictId) {
         ByteBuffer hash = ByteBuffer.wrap(Sha256.newDigest().digest(verdictId.getBytes(UTF_8)));
         return new UUID(hash.getLong(), hash.getLong());
     }

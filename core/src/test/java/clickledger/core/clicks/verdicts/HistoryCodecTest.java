@@ -1,4 +1,5 @@
 package clickledger.core.clicks.verdicts;
+import clickledger.core.migration.Migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -95,7 +96,7 @@ class HistoryCodecTest implements VoidChanges {
     }
 
     private static byte[] bytes(String hex) {
-        return HexFormat.of().parseHex(hex.replace("\n", ""));
+        return Migration.verdictHistory(HexFormat.of().parseHex(hex.replace("\n", "")));
     }
 
     @Override

@@ -1,4 +1,10 @@
-package clickledger.core.clicks.verdicts;
+package clickledger.core.migration;
+import clickledger.core.clicks.verdicts.HistoryCodec;
+import clickledger.core.clicks.verdicts.ToldVerdict;
+import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.Moment;
+import clickledger.core.clicks.verdicts.VerdictKey;
+import clickledger.core.clicks.verdicts.VerdictHistory;
 
 import static clickledger.core.clicks.verdicts.HistoryCodec.readAge;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -13,7 +19,7 @@ import java.util.List;
  * Reads a history as release 0.2.0 stored it: after its stamp, the void clicks, the keys and the first verdicts with their
  * text. Runs are immutable and last two months, so each history is translated when it is read, and none ahead of that.
  */
-final class Version1Codec {
+final class OldHistory {
     private static final int RETRACTION = 1;
     private static final int HAS_REASON = 2;
     private static final int HAS_EVENT_TIME = 4;
@@ -32,12 +38,17 @@ final class Version1Codec {
     private final List<Charge> clicks = new ArrayList<>();
     private final List<VerdictKey> keys = new ArrayList<>();
 
-    Version1Codec(ByteReader in, long stampMs) {
-        this.in = in;
-        this.stampMs = stampMs;
-    }
+    private OldHistory(byte[] old) {
+in = new ByteReader(old);
+stampMs = in.readSigned();
+}
 
-    VerdictHistory read() {
+/** An old one starts with its stamp, which is never zero. */
+static byte[] translate(byte[] stored) {
+return stored[0] == 0 ? stored : new OldHistory(stored).read();
+}
+
+private byte[] read() {
         for (long left = in.readUnsigned(); left > 0; left--) {
             clicks.add(HistoryCodec.readCharge(in, stampMs));
             history.standing.put(clicks.getLast(), in.readUnsigned());
@@ -50,7 +61,7 @@ final class Version1Codec {
         for (int place = 0; place < told; place++) {
             readTold(latestVoids);
         }
-        return history;
+        return HistoryCodec.encode(history, stampMs);
     }
 
     private void readKey() {
