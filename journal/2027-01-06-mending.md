@@ -43,4 +43,12 @@ wait for the next day's review.
 
 `WrongDecisionTest` plants eight faults, each striking a quarter of all entries. Its first run passed every check of stories, rules and seals, and failed
 14 of 48 schedules on "no total is ever below zero". A leader that voids a click twice does that before any recount, so the test asks it only of the
-periods after the fault.
+periods after the last mend.
+
+A run of 160 more found a real gap. A follower with a false duplicate led for a while, and a rule skipped the click. Then its state was replaced by a
+copy, so no check ever saw the fault. Now a replica that opens another node's checkpoint asks for reviews. Reviewing every rule at its end would also
+do, at twice the cost of every rule.
+
+On three real nodes, with one false duplicate and 20,000 missed ones planted and 2.2 million other attempts, stories and a rule were right after the
+seal and after a restart. Later voids needed no correction, and both days verified. That run showed each review storing its retractions again; they are
+now left out like repeated voids.

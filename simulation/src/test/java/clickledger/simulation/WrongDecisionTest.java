@@ -127,11 +127,13 @@ class WrongDecisionTest {
             return new Replica.Factory() {
                 @Override
                 public Replica open(ReplicaContext context, Checkpoint checkpoint) {
+                    // Any node may come to copy the wrong one's checkpoint.
+                    world.node(context.node()).noteMiscount();
+                    world.node(context.node()).noteWrongDecisions();
                     if (!context.shard().equals(SHARD) || (fault.onOneReplica && context.node() != WRONG_NODE)) {
                         return real.open(context, checkpoint);
                     }
-                    world.node(context.node()).noteMiscount();
-                    world.node(context.node()).noteWrongDecisions();
+
                     return fault.in(Product.clicks(context.node(), new ParquetArchive()), Run.this::strikesAt)
                             .open(context, checkpoint);
                 }
@@ -231,11 +233,12 @@ class WrongDecisionTest {
                         .as("corrections of a later " + action)
                         .isZero();
             }
+            // The last faulty day is mended during the next, so figures are sound from the one after that.
             SealAudit seals = new SealAudit(inspector, List.of(truth()));
             IntStream.rangeClosed(world.spec().firstPeriod(), sealedThrough)
                     .forEach(period -> seals.check(sealOf(period)));
             new LedgerAudit(inspector, new Readers(world, time), List.of(truth()))
-                    .soundFrom(calendar.periodOf(world.spec().createdAtMs()) + FAULTY_DAYS + 1)
+                    .soundFrom(calendar.periodOf(world.spec().createdAtMs()) + FAULTY_DAYS + 2)
                     .run(true);
         }
 

@@ -8,6 +8,7 @@ import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
+import clickledger.core.mending.DecisionChecks;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Loop;
@@ -28,7 +29,7 @@ final class Checkpointer {
             ClickMachine.State machine,
             CompletableFuture<IdCheckpoint> ids,
             long verdictGeneration,
-            int uncheckedPeriod,
+            DecisionChecks.Saved checks,
             CompletableFuture<ArchiveState> archive) {}
 
     private final ReplicaContext context;
@@ -53,13 +54,13 @@ final class Checkpointer {
     }
 
     /** Captures the shard as it is after the entry at {@code index}. */
-    void capture(long index, ClickMachine.State machine, int uncheckedPeriod) {
+    void capture(long index, ClickMachine.State machine, DecisionChecks.Saved checks) {
         // Lookups are slower until this has run, so it doesn't wait for the save's turn.
         Supplier<IdCheckpoint> writeIds = ids.checkpoint();
         CompletableFuture<IdCheckpoint> savedIds = idsWritten.thenCompose(_ -> loop.background(writeIds::get));
         idsWritten = savedIds;
         loop.orStop(savedIds);
-        waiting = new Capture(index, machine, savedIds, verdicts.freeze(), uncheckedPeriod, archive.stateOnceHeld());
+        waiting = new Capture(index, machine, savedIds, verdicts.freeze(), checks, archive.stateOnceHeld());
         saveNext();
     }
 
@@ -96,7 +97,7 @@ final class Checkpointer {
             Capture capture, IdCheckpoint savedIds, VerdictStore.Flushed flushed, Outbox.State savedOutbox) {
         ArchiveState archived = capture.archive().join();
         SavedShard state = new SavedShard(
-                capture.machine(), savedIds.state(), flushed.state(), savedOutbox, archived, capture.uncheckedPeriod());
+                capture.machine(), savedIds.state(), flushed.state(), savedOutbox, archived, capture.checks());
         List<FileRef> files = Stream.of(savedIds.files(), flushed.files(), savedOutbox.files(), archived.files())
                 .flatMap(List::stream)
                 .toList();

@@ -73,12 +73,7 @@ public final class ClickShard implements Replica {
                 VerdictStore.Rebuilt rebuilt =
                         HistoryReplay.run(rebuild, ids, spec, files, sound, rows.attempts() + rows.verdicts());
                 SavedShard mended = new SavedShard(
-                        saved.machine(),
-                        saved.ids(),
-                        rebuilt.state(),
-                        saved.outbox(),
-                        saved.archive(),
-                        saved.uncheckedPeriod());
+                        saved.machine(), saved.ids(), rebuilt.state(), saved.outbox(), saved.archive(), saved.checks());
                 List<FileRef> named = checkpoint.files().stream()
                         .map(file -> rebuilt.replacements().getOrDefault(file, file))
                         .toList();

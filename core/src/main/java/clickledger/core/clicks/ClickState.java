@@ -51,7 +51,7 @@ final class ClickState {
                 rolled -> archive.rolled(rolled.info()));
         planner = new BoundaryPlanner(context, machine, ids, verdicts);
         checkpointer = new Checkpointer(context, ids, verdicts, outbox, archive);
-        checks = new DecisionChecks(context, new Checked(), saved.uncheckedPeriod());
+        checks = new DecisionChecks(context, new Checked(), saved.checks());
     }
 
     Object apply(long index, byte[] bytes) {
@@ -88,7 +88,7 @@ final class ClickState {
     }
 
     private void checkpoint() {
-        checkpointer.capture(appliedIndex, machine.settle(), checks.nextPeriod());
+        checkpointer.capture(appliedIndex, machine.settle(), checks.saved());
     }
 
     /**

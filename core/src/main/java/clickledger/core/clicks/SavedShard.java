@@ -6,13 +6,14 @@ import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
+import clickledger.core.mending.DecisionChecks;
 import clickledger.core.model.ClusterSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state in a click shard's checkpoint.
  *
- * @param uncheckedPeriod the first whose decisions were not compared with the recount's; 0 for the cluster's first
+ * @param checks null if no period was checked yet
  */
 @Format("click.checkpoint")
 public record SavedShard(
@@ -21,7 +22,7 @@ public record SavedShard(
         byte @Nullable [] verdicts,
         Outbox.State outbox,
         ArchiveState archive,
-        @Since(1) int uncheckedPeriod) {
+        @Since(1) DecisionChecks.@Nullable Saved checks) {
 
     static SavedShard initial(ClusterSpec spec) {
         return new SavedShard(
@@ -30,7 +31,7 @@ public record SavedShard(
                 null,
                 Outbox.State.empty(spec.ledgerShards()),
                 ArchiveState.EMPTY,
-                0);
+                null);
     }
 
     /** A shard that holds no verdict's history, whose batches have all been delivered, and whose past days are checked. */
@@ -47,7 +48,7 @@ public record SavedShard(
                 null,
                 Outbox.State.after(batches, spec.ledgerShards()),
                 archive,
-                spec.calendar().firstUncutPeriod(stampMs));
+                new DecisionChecks.Saved(spec.calendar().firstUncutPeriod(stampMs), 0, 0));
     }
 
     static SavedShard decode(byte[] bytes) {

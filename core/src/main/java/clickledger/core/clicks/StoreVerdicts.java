@@ -12,7 +12,7 @@ import java.util.List;
  * StoreAttempts#MAX_BYTES} of text.
  *
  * @param onlyIfFound the places of the retractions that are stored only if there is a void for them to withdraw
- * @param onlyIfNew whether a void is left out, and answered as a duplicate, if its key is held
+ * @param onlyIfNew whether a verdict whose key is held against it is left out, and answered as a duplicate
  */
 @Format("click.store-verdicts")
 public record StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound, boolean onlyIfNew)

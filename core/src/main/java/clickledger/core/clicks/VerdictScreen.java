@@ -34,7 +34,10 @@ final class VerdictScreen {
         for (int place = 0; place < statuses.length; place++) {
             Verdict verdict = request.verdicts().get(place);
             List<Candidate> ofVerdict = found.candidates().get(place);
-            if (request.onlyIfNew() && verdict.action() == Verdict.Action.VOID && stored.holdsKey(verdict)) {
+            if (request.onlyIfNew()
+                    && (verdict.action() == Verdict.Action.VOID
+                            ? stored.holdsKey(verdict)
+                            : stored.holdsRetraction(verdict))) {
                 statuses[place] = ItemStatus.DUPLICATE.code();
             } else if (verdict.action() == Verdict.Action.VOID && !admitVoid(verdict, ofVerdict)) {
                 statuses[place] = ItemStatus.TOO_MANY_WAITING.code();

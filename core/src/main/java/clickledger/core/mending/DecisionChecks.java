@@ -12,6 +12,7 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,14 @@ import org.slf4j.LoggerFactory;
  * state is the next period. It is saved with the files that it vouches for, and so holds for a copy or a backup too.
  */
 public final class DecisionChecks {
+    /**
+     * What a checkpoint holds.
+     *
+     * @param node whose replica saved it
+     * @param reviewThrough rules are reviewed after each period up to this one, whatever its check finds
+     */
+    public record Saved(int nextPeriod, int node, int reviewThrough) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(DecisionChecks.class);
 
     private static final long PAUSE_MS = 2000;
@@ -30,23 +39,27 @@ public final class DecisionChecks {
     private final ReplicaContext context;
     private final Mendable shard;
     private final BillingCalendar calendar;
+    private final int reviewThrough;
     private int nextPeriod;
     private long dueMs;
 
     /** A recount takes minutes, but a lost message shouldn't: it doubles whenever a check fails after as long. */
     private long recountTimeoutMs = TIMEOUT_MS;
 
-    /** Goes on from the period that was saved, or with 0 from the first. */
-    public DecisionChecks(ReplicaContext context, Mendable shard, int nextPeriod) {
+    public DecisionChecks(ReplicaContext context, Mendable shard, @Nullable Saved saved) {
         this.context = context;
         this.shard = shard;
         calendar = context.spec().calendar();
-        this.nextPeriod = Math.max(nextPeriod, context.spec().firstPeriod());
-        dueMs = calendar.cutMs(this.nextPeriod);
+        nextPeriod = saved == null ? context.spec().firstPeriod() : saved.nextPeriod();
+        dueMs = calendar.cutMs(nextPeriod);
+        // The state that a copy replaced may have misled rules as leader, and can no longer be checked.
+        reviewThrough = saved == null
+                ? 0
+                : saved.node() == context.node() ? saved.reviewThrough() : calendar.periodOf(shard.stampMs()) + 2;
     }
 
-    public int nextPeriod() {
-        return nextPeriod;
+    public Saved saved() {
+        return new Saved(nextPeriod, context.node(), reviewThrough);
     }
 
     /** Call it after each entry. */
@@ -110,8 +123,9 @@ public final class DecisionChecks {
 
     /** Also a period after the mend, since only then can no late click change what a rule wants of that day. */
     private boolean needsReview(Billed billed) {
-        return shard.segments(Billed.to(billed.period() - 1, calendar).firstStampMs(), billed.cutMs()).stream()
-                .anyMatch(DecidedSegment::isMended);
+        return billed.period() <= reviewThrough
+                || shard.segments(Billed.to(billed.period() - 1, calendar).firstStampMs(), billed.cutMs()).stream()
+                        .anyMatch(DecidedSegment::isMended);
     }
 
     /** Without a checkpoint, a restart would bring the wrong locators back until they are mended again. */

@@ -37,11 +37,11 @@ public final class Migration {
     }
 
     /** The verdicts on one click id, as a run holds them. */
-public static byte[] verdictHistory(byte[] old) {
-return OldHistory.translate(old);
-}
+    public static byte[] verdictHistory(byte[] old) {
+        return OldHistory.translate(old);
+    }
 
-/** It takes one of 0.1.0 too, which may lie among newer backups, but see {@link #requireRestorable}. */
+    /** It takes one of 0.1.0 too, which may lie among newer backups, but see {@link #requireRestorable}. */
     public static Snapshot snapshot(Snapshot old) {
         List<Checkpoint> checkpoints = new ArrayList<>();
         for (ShardId shard : old.spec().allShards()) {

@@ -1,14 +1,14 @@
 package clickledger.core.migration;
-import clickledger.core.clicks.verdicts.HistoryCodec;
-import clickledger.core.clicks.verdicts.ToldVerdict;
-import clickledger.core.clicks.verdicts.Charge;
-import clickledger.core.clicks.verdicts.Moment;
-import clickledger.core.clicks.verdicts.VerdictKey;
-import clickledger.core.clicks.verdicts.VerdictHistory;
 
 import static clickledger.core.clicks.verdicts.HistoryCodec.readAge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.HistoryCodec;
+import clickledger.core.clicks.verdicts.Moment;
+import clickledger.core.clicks.verdicts.ToldVerdict;
+import clickledger.core.clicks.verdicts.VerdictHistory;
+import clickledger.core.clicks.verdicts.VerdictKey;
 import clickledger.core.clicks.verdicts.VerdictKey.State;
 import clickledger.core.io.ByteReader;
 import clickledger.core.model.ItemStatus;
@@ -39,16 +39,16 @@ final class OldHistory {
     private final List<VerdictKey> keys = new ArrayList<>();
 
     private OldHistory(byte[] old) {
-in = new ByteReader(old);
-stampMs = in.readSigned();
-}
+        in = new ByteReader(old);
+        stampMs = in.readSigned();
+    }
 
-/** An old one starts with its stamp, which is never zero. */
-static byte[] translate(byte[] stored) {
-return stored[0] == 0 ? stored : new OldHistory(stored).read();
-}
+    /** An old one starts with its stamp, which is never zero. */
+    static byte[] translate(byte[] stored) {
+        return stored[0] == 0 ? stored : new OldHistory(stored).read();
+    }
 
-private byte[] read() {
+    private byte[] read() {
         for (long left = in.readUnsigned(); left > 0; left--) {
             clicks.add(HistoryCodec.readCharge(in, stampMs));
             history.standing.put(clicks.getLast(), in.readUnsigned());

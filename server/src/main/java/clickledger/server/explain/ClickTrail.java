@@ -1,12 +1,12 @@
 package clickledger.server.explain;
-import clickledger.core.ledger.Reason;
-import clickledger.core.ledger.TimeRange;
-import clickledger.core.ledger.Page;
-import clickledger.core.ledger.LedgerEntry;
 
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.ledger.EntryReads;
+import clickledger.core.ledger.LedgerEntry;
+import clickledger.core.ledger.Page;
+import clickledger.core.ledger.Reason;
+import clickledger.core.ledger.TimeRange;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Futures;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
     private static final int ENTRIES_A_PAGE = 1000;
 
-record ExplainedClick(String clickId, Id advertiserId, Id adId, Instant windowStart, List<BilledChange> changes) {}
+    record ExplainedClick(String clickId, Id advertiserId, Id adId, Instant windowStart, List<BilledChange> changes) {}
 
     /**
      * Where one change went.
@@ -71,27 +71,40 @@ record ExplainedClick(String clickId, Id advertiserId, Id adId, Instant windowSt
                         click.advertiserId(),
                         new EntryReads.ReadEntriesAt(
                                 click.advertiserId(), click.adId(), minute, shard.index(), change.position()))
-.thenCompose(at -> entryOf(change, at).thenCombine(invoice, (entry, billedOn) -> new BilledChange(
-                                Cause.of(change, shard, caller),
-                                LocalDate.ofEpochDay(change.billingPeriod()),
-                                at.published(),
-                                entry.map(Entry::of).orElse(null), billedOn.orElse(null))));
-}
+                .thenCompose(at -> entryOf(change, at)
+                        .thenCombine(
+                                invoice,
+                                (entry, billedOn) -> new BilledChange(
+                                        Cause.of(change, shard, caller),
+                                        LocalDate.ofEpochDay(change.billingPeriod()),
+                                        at.published(),
+                                        entry.map(Entry::of).orElse(null),
+                                        billedOn.orElse(null))));
+    }
 
-/** A change that its publish lacks was missed by the fast path, and is billed by the recount's entry. */
-private CompletableFuture<Optional<LedgerEntry>> entryOf(Change change, EntryReads.EntriesAt at) {
-Optional<LedgerEntry> published = change.entryAmong(at.entries());
-return published.isPresent() || !at.published() ? CompletableFuture.completedFuture(published) : recountOf(change, Page.first(ENTRIES_A_PAGE));
-}
+    /** A change that its publish lacks was missed by the fast path, and is billed by the recount's entry. */
+    private CompletableFuture<Optional<LedgerEntry>> entryOf(Change change, EntryReads.EntriesAt at) {
+        Optional<LedgerEntry> published = change.entryAmong(at.entries());
+        return published.isPresent() || !at.published()
+                ? CompletableFuture.completedFuture(published)
+                : recountOf(change, Page.first(ENTRIES_A_PAGE));
+    }
 
-private CompletableFuture<Optional<LedgerEntry>> recountOf(Change change, Page page) {
-Attempt click = change.click();
-long startMs = ClickRules.windowStartMs(click.eventTimeMs());
-TimeRange window = new TimeRange(startMs, startMs + ClickRules.WINDOW_MS);
-return node.askLedger(click.advertiserId(), new EntryReads.ReadEntries(click.advertiserId(), click.adId(), window, change.billingPeriod(), page))
-.thenCompose(found -> {
-Optional<LedgerEntry> recount = found.entries().stream().filter(entry -> entry.reason() == Reason.RECOUNT).findFirst();
-return recount.isPresent() || found.nextCursor() == null ? CompletableFuture.completedFuture(recount) : recountOf(change, new Page(page.limit(), found.nextCursor()));
-});
+    private CompletableFuture<Optional<LedgerEntry>> recountOf(Change change, Page page) {
+        Attempt click = change.click();
+        long startMs = ClickRules.windowStartMs(click.eventTimeMs());
+        TimeRange window = new TimeRange(startMs, startMs + ClickRules.WINDOW_MS);
+        return node.askLedger(
+                        click.advertiserId(),
+                        new EntryReads.ReadEntries(
+                                click.advertiserId(), click.adId(), window, change.billingPeriod(), page))
+                .thenCompose(found -> {
+                    Optional<LedgerEntry> recount = found.entries().stream()
+                            .filter(entry -> entry.reason() == Reason.RECOUNT)
+                            .findFirst();
+                    return recount.isPresent() || found.nextCursor() == null
+                            ? CompletableFuture.completedFuture(recount)
+                            : recountOf(change, new Page(page.limit(), found.nextCursor()));
+                });
     }
 }

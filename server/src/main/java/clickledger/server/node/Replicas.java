@@ -1,5 +1,4 @@
 package clickledger.server.node;
-import clickledger.core.migration.Migration;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.members.Roster;
@@ -9,6 +8,7 @@ import clickledger.core.clicks.ClickShard;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.shard.LedgerReplica;
+import clickledger.core.migration.Migration;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.archive.ParquetArchive;

@@ -1,5 +1,4 @@
 package clickledger.storage.verdicts;
-import java.util.function.UnaryOperator;
 
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +34,12 @@ public final class RunVerdictStore implements VerdictStore {
 
     public static final Factory FACTORY = factory(UnaryOperator.identity());
 
-/** Its stores give each value that they read from a run to {@code migrate} first. */
-public static Factory factory(UnaryOperator<byte[]> migrate) {
-return new Migrating(migrate);
-}
+    /** Its stores give each value that they read from a run to {@code migrate} first. */
+    public static Factory factory(UnaryOperator<byte[]> migrate) {
+        return new Migrating(migrate);
+    }
 
-private record Migrating(UnaryOperator<byte[]> migrate) implements Factory {
+    private record Migrating(UnaryOperator<byte[]> migrate) implements Factory {
         @Override
         public VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs) {
             return new RunVerdictStore(
@@ -63,12 +63,14 @@ private record Migrating(UnaryOperator<byte[]> migrate) implements Factory {
             List<RunInfo> wanted = saved.runs().stream()
                     .filter(run -> lost.contains(run.file()))
                     .toList();
-            return wanted.isEmpty() ? null : new RunRebuild(files, spec.hashKey(), saved, wanted); } }
+            return wanted.isEmpty() ? null : new RunRebuild(files, spec.hashKey(), saved, wanted);
+        }
+    }
 
     private final FileStore files;
     private final Loop loop;
     private final Hasher64 hasher;
-private final UnaryOperator<byte[]> migrate;
+    private final UnaryOperator<byte[]> migrate;
     private final WaitingIds waiting = new WaitingIds();
 
     /** Oldest first. The last is open, and the others are frozen. */
@@ -80,11 +82,17 @@ private final UnaryOperator<byte[]> migrate;
     private @Nullable RunMerge merging;
 
     RunVerdictStore(FileStore files, Loop loop, long hashKey, byte @Nullable [] stored, long stampMs) {
-this(files, loop, hashKey, stored, stampMs, UnaryOperator.identity());
-}
+        this(files, loop, hashKey, stored, stampMs, UnaryOperator.identity());
+    }
 
-private RunVerdictStore(FileStore files, Loop loop, long hashKey, byte @Nullable [] stored, long stampMs, UnaryOperator<byte[]> migrate) {
-this.migrate = migrate;
+    private RunVerdictStore(
+            FileStore files,
+            Loop loop,
+            long hashKey,
+            byte @Nullable [] stored,
+            long stampMs,
+            UnaryOperator<byte[]> migrate) {
+        this.migrate = migrate;
         this.files = files;
         this.loop = loop;
         hasher = Hashing.komihash5_0(hashKey);
@@ -120,7 +128,9 @@ this.migrate = migrate;
             }
         }
         for (int i = runs.size() - 1; i >= 0; i--) {
-            byte[] value = runs.get(i).get(hash, packedId); if (value != null) { return migrate.apply(value);
+            byte[] value = runs.get(i).get(hash, packedId);
+            if (value != null) {
+                return migrate.apply(value);
             }
         }
         return null;

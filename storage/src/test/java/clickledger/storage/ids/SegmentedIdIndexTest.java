@@ -18,6 +18,7 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -71,6 +72,37 @@ class SegmentedIdIndexTest {
         }
         assertFalse(checked.files.list().contains(Formats.locatorName(0)));
         assertEquals(null, checked.index.find("a", checked.nowMs));
+    }
+
+    @Test
+    void aMendedLocatorLastsAndReplacesTheOldOnceCheckpointed() throws Exception {
+        checked.append(List.of(new Attempt("a", 1, 2, checked.nowMs, 3, null)));
+        checked.checkpoint();
+        // The leader misses that "a" is a duplicate, and takes "b" for one.
+        AttemptRows attempts = new AttemptRows(AttemptRows.pack(List.of(checked.attempt("a"), checked.attempt("b"))));
+        checked.index.appendAttempts(
+                attempts, checked.nowMs, new Repeats(new int[] {1}, new int[] {-1}, new int[0]), (_, _) -> {});
+        checked.archive.add(checked.index.roll());
+        IdCheckpoint before = checked.index.checkpoint().get();
+        BitSet duplicates = BitSet.valueOf(new long[] {1});
+
+        checked.index.segments(0, Long.MAX_VALUE).getLast().mend(duplicates).run();
+        checked.index.checkpointSaved(before);
+        assertEquals(3, checked.files.list().size());
+        IdCheckpoint after = checked.index.checkpoint().get();
+        checked.index.checkpointSaved(after);
+        assertEquals(List.of(Formats.locatorName(0), Formats.locatorName(1, 1)), checked.files.list());
+
+        checked.reopen(after);
+        assertEquals(
+                duplicates, checked.index.segments(0, Long.MAX_VALUE).getLast().duplicateRows());
+        assertEquals(new KnownClick(1, 2, checked.nowMs, 3, checked.nowMs), checked.index.find("a", checked.nowMs));
+        assertEquals(
+                new KnownClick(17, 4211, checked.nowMs, 250_000, checked.nowMs),
+                checked.index.find("b", checked.nowMs));
+        checked.advance(IdIndex.HISTORY_MS + 1);
+        checked.index.checkpointSaved(checked.index.checkpoint().get());
+        assertEquals(List.of(), checked.files.list());
     }
 
     @Test

@@ -1,9 +1,9 @@
 package clickledger.core.clicks.verdicts;
-import clickledger.core.io.FormatException;
 
 import clickledger.core.clicks.verdicts.VerdictKey.State;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.FormatException;
 import clickledger.core.model.ItemStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a {@link VerdictHistory}: a zero, its stamp, then the clicks, the keys and the verdicts to tell, each
- * list after its length. Times are stored as ages and positions as steps, which are short. 
+ * list after its length. Times are stored as ages and positions as steps, which are short.
  */
 public final class HistoryCodec {
     private static final List<State> STATES = List.of(State.WITHDRAWN, State.WAITING, State.STANDING);
@@ -39,9 +39,9 @@ public final class HistoryCodec {
             return new VerdictHistory();
         }
         if (stored[0] != 0) {
-throw new FormatException("a verdict history of 0.2.0 was not translated");
-}
-ByteReader in = new ByteReader(stored, 1, stored.length);
+            throw new FormatException("a verdict history of 0.2.0 was not translated");
+        }
+        ByteReader in = new ByteReader(stored, 1, stored.length);
         long stampMs = in.readSigned();
         if (nowMs - stampMs > VerdictStore.RETENTION_MS) {
             return new VerdictHistory();

@@ -54,6 +54,11 @@ public final class Verdicts {
             return key.holdsVoidAt(stampMs) || key.holdsRetractionAt(stampMs);
         }
 
+        /** Whether a retraction would only repeat another. */
+        public boolean holdsRetraction(Verdict retraction) {
+            return keyOf(retraction).holdsRetractionAt(stampMs);
+        }
+
         public long waitingVoids(String clickId) {
             return load(clickId, stampMs).keys.values().stream()
                     .filter(key -> key.isWaitingAt(stampMs))

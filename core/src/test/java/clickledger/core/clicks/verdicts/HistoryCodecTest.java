@@ -1,8 +1,8 @@
 package clickledger.core.clicks.verdicts;
-import clickledger.core.migration.Migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.migration.Migration;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
