@@ -43,7 +43,7 @@ class ClosingTest {
                 DAY + 1,
                 click(17, 2, MIDNIGHT - 1, DAY + 1),
                 click(17, 2, MIDNIGHT, DAY + 1),
-                click(17, 1, MIDNIGHT + 1, DAY + 1));
+                click(17, 1, MIDNIGHT + 60, DAY + 1));
 
         assertThat(shard.call(new InvoiceReads.ListLines(DAY + 1, Page.first(10)))
                         .lines())
