@@ -395,17 +395,18 @@ class SealAndAuditTest {
     }
 
     /** A query that filters by the column would skip these rows. */
-    @Test
-    void refusesFalseStatistics(@TempDir Path temporary) throws IOException {
+    @ParameterizedTest
+    @CsvSource({"max, -1", "min, 1"})
+    void refusesFalseStatistics(String bound, int inwards, @TempDir Path temporary) throws IOException {
         ForgedExport forged = ForgedExport.copy(folder.resolve(LONG_DAY), temporary);
         Path file = forged.named("lines-").getFirst();
         byte[] bytes = Files.readAllBytes(file);
         ByteBuffer numbers = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-        long largest = Long.parseLong(
-                sql(LONG_DAY, "SELECT max(advertiser_id) FROM '" + file + "'").getFirst());
+        long stated = Long.parseLong(sql(LONG_DAY, "SELECT " + bound + "(advertiser_id) FROM '" + file + "'")
+                .getFirst());
         for (int at = bytes.length - 8 - numbers.getInt(bytes.length - 8); at < bytes.length - 16; at++) {
-            if (bytes[at - 1] == Long.BYTES && numbers.getLong(at) == largest) {
-                numbers.putLong(at, largest - 1);
+            if (bytes[at - 1] == Long.BYTES && numbers.getLong(at) == stated) {
+                numbers.putLong(at, stated + inwards);
             }
         }
         Files.write(file, bytes);
