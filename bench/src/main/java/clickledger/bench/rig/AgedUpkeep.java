@@ -3,6 +3,7 @@ package clickledger.bench.rig;
 import static clickledger.bench.rig.AgedBench.median;
 import static clickledger.bench.rig.AgedBench.require;
 
+import java.nio.file.NoSuchFileException;
 import clickledger.cli.backup.HttpBackupSource;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.backup.Backup;
@@ -62,24 +63,30 @@ record AgedUpkeep(AgedCluster aged) {
         rows.put("idle CPU, % of a core", 100 * (Processes.cpuNs(process) - cpuNs) / tookNs);
     }
 
-    /** Stands in for the hours of a first backup, with hard links to the node's own archive. */
+    /** Stands in for the hours of a first backup, with hard links to the node's own files. */
     private void linkPast(BackupSource source, BackupFolder folder, Path directory) throws IOException {
-        ShardId shard = ShardId.click(0);
         NodeConfig config = aged.cluster.node(1).config();
-        Path files = config.dataDir().resolve(shard + "/files");
-        Files.createDirectories(directory.resolve(shard.toString()));
-        for (FileRef part :
-                source.checkpoint(shard, config.nodeId()).orElseThrow().files()) {
-            if (CheckpointPart.isPart(part)) {
-                for (FileRef file :
-                        CheckpointPart.namedIn(part.name(), Files.readAllBytes(files.resolve(part.name())))) {
-                    Path own = files.resolve(file.name());
-                    Files.createLink(
-                            directory.resolve(folder.pathOf(shard, file)),
-                            Files.isSymbolicLink(own) ? files.resolve(Files.readSymbolicLink(own)) : own);
+        for (ShardId shard : config.spec().allShards()) {
+            Path files = config.dataDir().resolve(shard + "/files");
+            Files.createDirectories(directory.resolve(shard.toString()));
+            for (FileRef listed : source.checkpoint(shard, config.nodeId()).orElseThrow().files()) {
+                Path own = files.resolve(listed.name());
+                link(directory.resolve(folder.pathOf(shard, listed)), own);
+                if (CheckpointPart.isPart(listed)) {
+                    for (FileRef named : CheckpointPart.namedIn(listed.name(), Files.readAllBytes(own))) {
+                        link(directory.resolve(folder.pathOf(shard, named)), files.resolve(named.name()));
+                    }
                 }
             }
         }
         Processes.syncFileSystem(directory);
+    }
+
+    private static void link(Path link, Path own) throws IOException {
+        try {
+            Files.createLink(link, Files.isSymbolicLink(own) ? own.resolveSibling(Files.readSymbolicLink(own)) : own);
+        } catch (NoSuchFileException _) {
+            // The node has merged it away meanwhile.
+        }
     }
 }
