@@ -28,6 +28,15 @@ have deleted the backup's only copy of billed clicks. Archive files are needed f
 manifest, and is shorter. The price is that an archive file which a wrong replica listed stays in the folder, as does what an interrupted
 last backup of 0.2.0 left.
 
+## Measured
+
+`bench --scenario aged`, one node, one run, on a machine with a load of 30 to 85 on 32 cores. A nightly backup with its pruning took 0.27 s at
+three days and 2.6 s at five years, each the median of three nights; the target allows 10.3 s. What still grows is the checkpoint's own list:
+62 days of locators, and a few files a day. The old code was not timed, and neither was a restore or a `--recheck` of five years.
+
+By hand, three nodes took 10,000 attempts a second while backups ran, were killed, and lost a node. The next backup finished each time, left
+no note, and the last one restored into a cluster that started.
+
 ## In the simulation
 
 The old `RestoreTest` repeated the backup's steps by hand, so it tested the idea and not the command. `Backup` now sees the cluster through

@@ -29,6 +29,16 @@ saved with the pass's place and retried on their own. Without that, a restart wo
 A file that may not be opened is copied again, since a rename over it needs no right to read it. It doesn't stop the replica, as other
 damage may: the start would fail on the same file, and a replica that served would then serve nothing.
 
+## Measured
+
+`bench --scenario aged`, one run on a busy machine. An idle node read 3% of `scrub.rate` at three days and 7% at five years. The fabricated
+files are tiny and each counts as 64 KiB, so this shows only that nothing large goes uncounted; `ReplicaScrubTest` holds the rate itself.
+The idle node used 13% of a core at three days and 63% at five years. I guess that is the 256 tiny files a second, where real files would
+be about one, but I did not profile it.
+
+By hand, on three nodes under load, one archive file was made unreadable by its mode, one had bytes changed and one was deleted. All three were
+copied again within seconds.
+
 ## The cold mover
 
 It parsed every day's manifest and looked at every file each hour, and every 10 s for two minutes after any change. A saved position

@@ -3,7 +3,6 @@ package clickledger.bench.rig;
 import static clickledger.bench.rig.AgedBench.median;
 import static clickledger.bench.rig.AgedBench.require;
 
-import java.nio.file.NoSuchFileException;
 import clickledger.cli.backup.HttpBackupSource;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.backup.Backup;
@@ -16,6 +15,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,7 +69,8 @@ record AgedUpkeep(AgedCluster aged) {
         for (ShardId shard : config.spec().allShards()) {
             Path files = config.dataDir().resolve(shard + "/files");
             Files.createDirectories(directory.resolve(shard.toString()));
-            for (FileRef listed : source.checkpoint(shard, config.nodeId()).orElseThrow().files()) {
+            for (FileRef listed :
+                    source.checkpoint(shard, config.nodeId()).orElseThrow().files()) {
                 Path own = files.resolve(listed.name());
                 link(directory.resolve(folder.pathOf(shard, listed)), own);
                 if (CheckpointPart.isPart(listed)) {
