@@ -49,6 +49,8 @@ A run of 160 more found a real gap. A follower with a false duplicate led for a 
 copy, so no check ever saw the fault. Now a replica that opens another node's checkpoint asks for reviews. Reviewing every rule at its end would also
 do, at twice the cost of every rule.
 
+One sound schedule in 2,000 reported a difference. In the one that I traced, the clock leapt 65 days during a check, and the rows expired under it. A check now ends when its period gets too old.
+
 On three real nodes, with one false duplicate and 20,000 missed ones planted and 2.2 million other attempts, stories and a rule were right after the
 seal and after a restart. Later voids needed no correction, and both days verified. That run showed each review storing its retractions again; they are
 now left out like repeated voids.

@@ -3,6 +3,7 @@ package clickledger.core.mending;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
+import clickledger.core.replica.Refusal;
 
 /** Tells what is billed to one period. */
 record Billed(int period, long startMs, long endMs, long previousCutMs, long cutMs) {
@@ -21,6 +22,13 @@ record Billed(int period, long startMs, long endMs, long previousCutMs, long cut
 
     boolean hasEveryValidAttemptOf(SegmentInfo segment) {
         return segment.firstStampMs() >= previousCutMs && segment.lastStampMs() + ClickRules.MAX_AHEAD_MS < endMs;
+    }
+
+    /** The clock may leap during a check. Rows and histories that have expired would then look like faults. */
+    void requireKeptAt(long stampMs) {
+        if (stampMs - ClickRules.VERDICT_REACH_MS >= startMs) {
+            throw new Refusal(Refusal.Code.CONFLICT, name() + " has become too old to be checked");
+        }
     }
 
     long firstStampMs() {

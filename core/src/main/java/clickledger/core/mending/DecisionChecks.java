@@ -80,7 +80,7 @@ public final class DecisionChecks {
 
     private void checkNext() {
         // An older period's rows are leaving the index, and no void can name its clicks.
-        nextPeriod = Math.max(nextPeriod, calendar.periodOf(shard.stampMs() - ClickRules.VERDICT_REACH_MS));
+        nextPeriod = Math.max(nextPeriod, calendar.periodOf(shard.stampMs() - ClickRules.VERDICT_REACH_MS) + 1);
         Billed billed = Billed.to(nextPeriod, calendar);
         long startMs = context.loop().elapsedMs();
         CompletableFuture<?> checked = context.shards()
@@ -109,6 +109,7 @@ public final class DecisionChecks {
     }
 
     private CompletableFuture<Done> check(Billed billed, Judged recounted) {
+        billed.requireKeptAt(shard.stampMs());
         DuplicateCheck duplicates = new DuplicateCheck(context, shard, billed, recountTimeoutMs);
         return duplicates.run(recounted.duplicates()).thenCompose(clicksAgree -> {
             if (!clicksAgree) {
@@ -138,6 +139,7 @@ public final class DecisionChecks {
 
     /** The same code would fail in the same way again, and later periods must not wait for it. Their bills are right all the same. */
     private CompletableFuture<Done> giveUp(String what, Billed billed) {
+        billed.requireKeptAt(shard.stampMs());
         LOG.error("The {} of {} still differ from the recount of {}", what, context.shard(), billed.name());
         context.mended(
                 Derived.DECISION,

@@ -70,6 +70,7 @@ final class HistoryMender {
             // The long scan is over. What came meanwhile is little, so this moment is still recent when the leader
             // hears of it.
             Rejudging moment = shard.rejudging();
+            billed.requireKeptAt(moment.now().stampMs());
             return gather(wanted, scannedTo, moment.now().position(), rows)
                     .thenCompose(_ -> rows.size() > MAX_VERDICTS
                             ? mendByHalves(clickIds, rows, triesLeft)
