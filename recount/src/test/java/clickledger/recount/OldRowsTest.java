@@ -107,6 +107,24 @@ class OldRowsTest {
         assertThat(recount()).isEqualTo(new Outcome(12_550, Counts.ZERO, 12_550, 0));
     }
 
+    /** A rule may void millions of old clicks at once. */
+    @Test
+    void needsNoSpillHoweverManyOldClicksAreVoided() {
+        int voids = Integer.getInteger("recount.oldVoids", 3000);
+        for (int i = 0; i < voids; i++) {
+            String clickId = "%036d".formatted(i);
+            long stampMs = OLD_MS + i % 3 * DAY_MS;
+            click(clickId, stampMs);
+            log.add(new Row.Verdict(START_MS - 9 * DAY_MS, clickId, "earlier", false, null));
+            log.add(new Row.Verdict(START_MS, clickId, "v", true, stampMs));
+        }
+        archive(100_000);
+        // So few are divided only if the plan is for less memory than there is.
+        Limits limits = new Limits(2, 128 << 20, 0, Math.min(96 << 20, 3000L * voids));
+
+        assertThat(recount(limits)).isEqualTo(new Outcome(voids, Counts.ZERO, voids, voids));
+    }
+
     @Test
     void aDamagedIndexCostsOnlyTime() throws IOException {
         Outcome expected = voidOneOldClick();
