@@ -118,7 +118,7 @@ class OldRowsTest {
             log.add(new Row.Verdict(START_MS - 9 * DAY_MS, clickId, "earlier", false, null));
             log.add(new Row.Verdict(START_MS, clickId, "v", true, stampMs));
         }
-        archive(100_000);
+        archive(Math.min(voids, 100_000));
         // So few are divided only if the plan is for less memory than there is.
         Limits limits = new Limits(2, 128 << 20, 0, Math.min(96 << 20, 3000L * voids));
 

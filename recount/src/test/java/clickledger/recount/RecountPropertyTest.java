@@ -88,12 +88,7 @@ class RecountPropertyTest {
                 recount.advance(_ -> manifest, anchor(borders));
             }
             recount.advance(_ -> manifest, Long.MAX_VALUE);
-            assertThat(recount.counts()).isEqualTo(model.counts(period));
-            assertThat(recount.voidsDigest()).isEqualTo(model.voidsDigest(period));
-            assertThat(recount.duplicatesDigest())
-                    .isEqualTo(model.duplicates(period).stream()
-                            .mapToLong(position -> Model.weight(position, 0, 0))
-                            .sum());
+            assertFindings(recount, model, period);
             assertBills(recount, model.windows(period), borders);
             assertThat(totalByTheManual(recount.filesRead().keySet(), borders)).isEqualTo(total(model, period));
         }
@@ -128,12 +123,7 @@ class RecountPropertyTest {
             }
             recount.advance(_ -> manifest, Long.MAX_VALUE);
 
-            assertThat(recount.counts()).isEqualTo(model.counts(period));
-            assertThat(recount.voidsDigest()).isEqualTo(model.voidsDigest(period));
-            assertThat(recount.duplicatesDigest())
-                    .isEqualTo(model.duplicates(period).stream()
-                            .mapToLong(position -> Model.weight(position, 0, 0))
-                            .sum());
+            assertFindings(recount, model, period);
             assertBills(recount, model.windows(period), borders);
             exported.addAll(recount.filesRead().keySet());
             for (CarriedRows.File file : recount.writeCarriedRows()) {
@@ -158,11 +148,20 @@ class RecountPropertyTest {
                 new OldRows.Carried(carried.get(Kind.ATTEMPTS), carried.get(Kind.VERDICTS)))) {
             audit.advance(_ -> recent, Long.MAX_VALUE);
 
-            assertThat(audit.counts()).isEqualTo(model.counts(period));
+            assertFindings(audit, model, period);
             assertBills(audit, model.windows(period), borders);
         }
         carried.values().forEach(file -> exported.add(file.name()));
         assertThat(totalByTheManual(exported, borders)).isEqualTo(total(model, period));
+    }
+
+    private static void assertFindings(PeriodRecount recount, Model model, LocalDate period) {
+        assertThat(recount.counts()).isEqualTo(model.counts(period));
+        assertThat(recount.voidsDigest()).isEqualTo(model.voidsDigest(period));
+        assertThat(recount.duplicatesDigest())
+                .isEqualTo(model.duplicates(period).stream()
+                        .mapToLong(position -> Model.weight(position, 0, 0))
+                        .sum());
     }
 
     private static LocalDate period(int seed) {
