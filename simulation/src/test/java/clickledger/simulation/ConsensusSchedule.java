@@ -1,7 +1,6 @@
 package clickledger.simulation;
 
 import clickledger.cluster.host.NumberList;
-import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
@@ -46,10 +45,17 @@ final class ConsensusSchedule {
     ConsensusSchedule(long seed) {
         scheduler = new Scheduler(seed);
         int nodes = List.of(3, 3, 4, 4, 5).get(scheduler.random().nextInt(5));
-        ClusterSpec spec = Setup.oneShardOfEachKind();
-        Replica.Factory replicas = Product.withRoster(NumberList::new, World.founding(spec, nodes));
-        // Only opening is passed on, since a list has no file that could be rebuilt.
-        world = new World(scheduler, spec, nodes, (context, checkpoint) -> replicas.open(context, checkpoint));
+
+        boolean ownBytes = scheduler.chance(0.3);
+        boolean readsAtOpening = scheduler.chance(0.5);
+        Replica.Factory lists = (context, checkpoint) -> {
+            NumberList list = new NumberList(context, checkpoint, ownBytes);
+            if (readsAtOpening && checkpoint != null) {
+                list.load(checkpoint.files());
+            }
+            return list;
+        };
+        world = Product.worldOfLists(scheduler, nodes, lists);
         faults = new Faults(world);
         inspector = new Inspector(world);
         LISTS.forEach(shard -> histories.put(shard, new History()));

@@ -28,6 +28,17 @@ class ConsensusSimulationTest {
     }
 
     @Test
+    void everySchedulePastThePromiseKeepsTheRulesOfIdentity() {
+        List<Boolean> founded = Runs.all(
+                LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SCHEDULES, 3))
+                        .boxed()
+                        .toList(),
+                seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
+                seed -> new IdentitySchedule(seed).run());
+        assertThat(founded).matches(all -> all.size() < 100 || all.contains(true), "some schedule founds a cluster");
+    }
+
+    @Test
     void aSeedAlwaysTakesTheSameCourse() {
         for (long seed = 0; seed < 10; seed++) {
             assertThat(new ConsensusSchedule(seed).run())

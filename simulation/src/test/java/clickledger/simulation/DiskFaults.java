@@ -1,5 +1,6 @@
 package clickledger.simulation;
 
+import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
@@ -9,18 +10,23 @@ import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What happens to disks. A node whose disk has been harmed is unsound until it serves again with nothing damaged, and no more
  * nodes are unsound at a time than the product promises to survive.
  */
 final class DiskFaults {
+    private static final String LOG_FILES = ".*/log/.*";
 
     private final World world;
     private final Scheduler scheduler;
@@ -28,6 +34,9 @@ final class DiskFaults {
     private final int maxUnsound;
     private final Consumer<Runnable> soon;
     private final Map<Node, BooleanSupplier> unsound = new LinkedHashMap<>();
+
+    /** Each node's data disk at earlier times, for as long as it keeps the marks that show them to be old. */
+    private final Map<Node, List<SimulatedDisk>> copies = new LinkedHashMap<>();
 
     /** What is to be undone before the node is started for the last time. */
     private final List<Runnable> undoings = new ArrayList<>();
@@ -57,6 +66,8 @@ final class DiskFaults {
                 this::mountAllLate,
                 this::flipBit,
                 this::failReads,
+                this::failReadsInPlace,
+                this::failAllReadsForAWhile,
                 this::fill,
                 this::falter);
     }
@@ -83,13 +94,17 @@ final class DiskFaults {
     /** Before the founding, the nodes would disagree on its first disk for ever, and the cluster would have to be created anew. */
     private void replaceMachine(Node node) {
         if (world.groups().stream().anyMatch(Group::hasHadLeader)) {
-            harm(node, () -> node.mount(node.newDisk(), node.newDisk()));
+            harm(node, () -> {
+                copies.remove(node);
+                node.mount(node.newDisk(), node.newDisk());
+            });
         }
     }
 
     /** The harm is over only once the old machine has learned that it no longer counts. */
     private void replaceMachineThatLivesOn(Node node) {
         if (world.groups().stream().anyMatch(Group::hasHadLeader) && mayHarm(node)) {
+            copies.remove(node);
             Node old = node.replace();
             CompletableFuture<Roster> announced = announce(node);
             unsound.put(node, () -> {
@@ -124,14 +139,19 @@ final class DiskFaults {
      * at that moment, nothing can tell that the disk is old.
      */
     private void putBackOldCopy(Node node) {
-        if (!unsound.containsKey(node)) {
-            SimulatedDisk old = node.dataDisk().copy();
-            soon.accept(() -> {
-                if (node.ready()) {
-                    harm(node, () -> node.promises().putBackDisk(old));
-                }
-            });
+        for (Node any : world.nodes()) {
+            if (!unsound.containsKey(any)) {
+                copies.computeIfAbsent(any, _ -> new ArrayList<>())
+                        .add(any.dataDisk().copy());
+            }
         }
+        soon.accept(() -> {
+            List<SimulatedDisk> own = copies.getOrDefault(node, List.of());
+            if (node.ready() && !own.isEmpty()) {
+                SimulatedDisk old = scheduler.chance(0.5) ? own.getLast() : own.getFirst();
+                harm(node, () -> node.promises().putBackDisk(old.copy()));
+            }
+        });
     }
 
     /** Its marks go back too. Once replicas move or machines are replaced, it could meet a node that knows nothing of it. */
@@ -143,7 +163,8 @@ final class DiskFaults {
                 if (!healed
                         && isOver()
                         && world.nodes().stream().allMatch(any -> any.ready() && any.generation() == 0)
-                        && node.promises().putBackMachine(oldData, oldConfig)) {
+                        && node.promises().putBackMachine(oldData, oldConfig, true)) {
+                    copies.remove(node);
                     needsWitnesses = true;
                     unsound.put(node, () -> !node.promises().runsOutdatedLog());
                     soon.accept(node::start);
@@ -179,37 +200,98 @@ final class DiskFaults {
     }
 
     private void flipBit(Node node) {
-        damage(node, path -> node.dataDisk().flipBit(path));
+        damage(node, victims(node), path -> {
+            byte[] sound = node.dataDisk().peek(path);
+            node.dataDisk().flipBit(path);
+            byte[] flipped = node.dataDisk().peek(path);
+            if (isInZeroSector(flipped, Arrays.mismatch(sound, flipped))) {
+                // It was the only bit of its sector, so a torn write would leave the very same bytes.
+                node.promises().mayLoseTail(path);
+            }
+        });
+    }
+
+    private static boolean isInZeroSector(byte[] file, int offset) {
+        int from = offset - offset % Disk.SECTOR_BYTES;
+        return IntStream.range(from, Math.min(from + Disk.SECTOR_BYTES, file.length))
+                .allMatch(at -> file[at] == 0);
     }
 
     private void failReads(Node node) {
-        damage(node, path -> node.dataDisk().makeUnreadable(path));
+        damage(node, victims(node), path -> node.dataDisk().makeUnreadable(path));
     }
 
-    /** The harm lasts until the file has been replaced or deleted, or no replica needs it. */
-    private void damage(Node node, Consumer<String> harm) {
-        List<String> paths = node.dataDisk().paths(".*").stream()
-                .filter(path -> node.dataDisk().sizeBytes(path) > 0)
-                .toList();
-        if (!paths.isEmpty() && mayHarm(node)) {
-            String path = paths.get(scheduler.random().nextInt(paths.size()));
-            node.trace("has " + path + " damaged");
-            node.expectDamage();
-            byte[] sound = node.dataDisk().peek(path);
-            harm.accept(path);
-            unsound.put(node, () -> false);
-            // A start reads the logs through, and the scrubber the rest.
-            later(() -> {
+    /** A log that is set aside is then readable, and fails again if it is taken back. */
+    private void failReadsInPlace(Node node) {
+        damage(node, node.dataDisk().randomFile(LOG_FILES).stream().toList(), node.dataDisk()::makeUnreadableInPlace);
+    }
+
+    /** As when a storage network fails. All that was stored comes back, so it may hit every node. */
+    private void failAllReadsForAWhile(Node any) {
+        if (!healed && !moving && isOver() && world.nodes().stream().allMatch(Node::ready)) {
+            String pattern = scheduler.chance(0.5) ? LOG_FILES : ".*";
+            for (Node node : world.nodes()) {
+                node.trace("cannot read " + pattern);
                 node.crash();
+                node.expectDamage();
+                node.dataDisk().paths(pattern).forEach(node.dataDisk()::makeUnreadable);
                 node.start();
-                unsound.put(
-                        node,
-                        () -> (!path.endsWith(".parquet") || node.holdsOrLacks(path, sound))
-                                && world.groups().stream()
-                                        .map(group -> group.on(node.id()).disk())
-                                        .allMatch(disk -> disk.checkpoint() == null || disk.isWhole()));
-            });
+                unsound.put(node, () -> false);
+                later(() -> {
+                    node.trace("can read again");
+                    node.dataDisk().mendSectors();
+                    unsound.put(node, () -> true);
+                });
+            }
         }
+    }
+
+    /** Any file, the newest of a log, or all in a folder. */
+    private List<String> victims(Node node) {
+        SimulatedDisk disk = node.dataDisk();
+        int kind = scheduler.random().nextInt(4);
+        return disk.randomFile(kind == 0 ? LOG_FILES : ".*")
+                .map(path -> {
+                    String folder = path.substring(0, path.lastIndexOf('/') + 1);
+                    List<String> siblings = disk.paths(Pattern.quote(folder) + "[^/]*").stream()
+                            .filter(other -> disk.sizeBytes(other) > 0)
+                            .toList();
+                    return switch (kind) {
+                        case 0 -> List.of(siblings.getLast());
+                        case 1 -> siblings;
+                        default -> List.of(path);
+                    };
+                })
+                .orElse(List.of());
+    }
+
+    /** The harm lasts until the files have been replaced or deleted, or no replica needs them. */
+    private void damage(Node node, List<String> paths, Consumer<String> harm) {
+        if (paths.isEmpty() || !mayHarm(node)) {
+            return;
+        }
+        node.trace("has " + paths + " damaged");
+        node.expectDamage();
+        Map<String, byte[]> archive = paths.stream()
+                .filter(path -> path.endsWith(".parquet"))
+                .collect(Collectors.toMap(path -> path, node.dataDisk()::peek));
+        paths.forEach(harm);
+        unsound.put(node, () -> false);
+        if (scheduler.chance(0.3)) {
+            node.crash();
+        }
+        // A start reads the logs through, and the scrubber the rest.
+        later(() -> {
+            node.crash();
+            node.start();
+            unsound.put(
+                    node,
+                    () -> archive.entrySet().stream()
+                                    .allMatch(file -> node.holdsOrLacks(file.getKey(), file.getValue()))
+                            && world.groups().stream()
+                                    .map(group -> group.on(node.id()).disk())
+                                    .allMatch(disk -> disk.checkpoint() == null || disk.isWhole()));
+        });
     }
 
     /** A full disk loses nothing, so it may hit any number of nodes. */

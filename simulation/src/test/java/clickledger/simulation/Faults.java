@@ -40,6 +40,13 @@ final class Faults {
     private final List<Runnable> mix = new ArrayList<>();
     private DiskFaults disks;
     private boolean moving;
+
+    /** How long most faults last at the most. */
+    private int usualLengthMs = 2500;
+
+    /** Where the event happened that the present fault follows, or null. */
+    private Node scene;
+
     private int lastSkew;
     private boolean skewed;
     private boolean healed;
@@ -65,18 +72,29 @@ final class Faults {
                 this::leapAllClocks,
                 this::lowDisk,
                 this::slowDisk,
+                this::stallDisk,
+                this::applyLate,
                 this::stepOfABackup);
-        all.stream().filter(_ -> scheduler.chance(0.6)).forEach(mix::add);
+        // With few kinds, each strikes often, and most of the cluster stays sound enough for the time bounds.
+        boolean few = scheduler.chance(0.3);
+        all.stream().filter(_ -> scheduler.chance(few ? 0.12 : 0.6)).forEach(mix::add);
         moving = world.nodes().size() > 3 && scheduler.chance(0.6);
         if (moving) {
             mix.add(this::moveReplicas);
         }
         disks = new DiskFaults(world, moving, this::soon);
         disks.all().stream()
-                .filter(_ -> scheduler.chance(0.25))
+                .filter(_ -> scheduler.chance(few ? 0.12 : 0.25))
                 .forEach(fault -> mix.add(() -> fault.accept(anyNode())));
-        world.network().setTrouble(pick(List.of(0.0, 0.002, 0.02, 0.1)));
+        world.network().setTrouble(few && scheduler.chance(0.5) ? 0 : pick(List.of(0.0, 0.002, 0.02, 0.1)));
+        usualLengthMs = pick(List.of(2500, 2500, 500));
         strike(pick(List.of(600, 2000, 5000)));
+        double afterEvents = pick(List.of(0.0, 0.0, 0.03, 0.1));
+        world.onEvent(where -> {
+            if (scheduler.chance(afterEvents)) {
+                scheduler.after(random.nextInt(10), () -> strikeNear(where));
+            }
+        });
     }
 
     void heal() {
@@ -89,6 +107,7 @@ final class Faults {
             node.skewClock(0);
             node.setDiskLow(false);
             node.setDiskSlow(false);
+            node.setLateApplying(0);
             node.resume();
             node.start();
         }
@@ -101,6 +120,7 @@ final class Faults {
         scheduler.runUntil(world.network()::holdsNothingBack, Inspector.PATIENCE_MS);
         long deadlineMs = scheduler.nowMs() + Inspector.PATIENCE_MS;
         while (!disks.isOver()
+                || !world.agreesOnRoster()
                 || !world.nodes().stream().allMatch(Node::ready)
                 || !world.groups().stream().allMatch(Group::isPlaced)) {
             scheduler.check(
@@ -118,6 +138,14 @@ final class Faults {
                 strike(longestGapMs);
             }
         });
+    }
+
+    private void strikeNear(Node where) {
+        if (!healed && !mix.isEmpty()) {
+            scene = world.node(where.id());
+            pick(mix).run();
+            scene = null;
+        }
     }
 
     private void crash(Node node) {
@@ -143,14 +171,7 @@ final class Faults {
     }
 
     private void isolate() {
-        forAWhile(
-                node -> world.nodes().stream()
-                        .filter(other -> other.id() != node.id())
-                        .forEach(other -> {
-                            world.network().cut(node.id(), other.id());
-                            world.network().cut(other.id(), node.id());
-                        }),
-                _ -> world.network().heal());
+        forAWhile(world.network()::isolate, _ -> world.network().heal());
     }
 
     private void cutOneWay() {
@@ -193,6 +214,15 @@ final class Faults {
         forAWhile(node -> node.setDiskSlow(true), node -> node.setDiskSlow(false));
     }
 
+    private void stallDisk() {
+        anyNode().stallDisk(random.nextInt(8000));
+    }
+
+    private void applyLate() {
+        double share = pick(List.of(0.5, 0.9, 1.0));
+        forAWhile(node -> node.setLateApplying(share), node -> node.setLateApplying(0));
+    }
+
     /** One at a time: a majority of wrong clocks that agree can't be told from right ones. */
     private void skewClock() {
         if (!skewed) {
@@ -229,11 +259,11 @@ final class Faults {
     }
 
     private void soon(Runnable task) {
-        scheduler.after(random.nextInt(scheduler.chance(0.2) ? 12_000 : 2500), task);
+        scheduler.after(random.nextInt(scheduler.chance(0.2) ? 12_000 : usualLengthMs), task);
     }
 
     private Node anyNode() {
-        return pick(world.nodes());
+        return scene != null && scheduler.chance(0.5) ? scene : pick(world.nodes());
     }
 
     private <T> T pick(List<T> from) {

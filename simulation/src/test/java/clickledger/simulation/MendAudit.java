@@ -13,12 +13,16 @@ record MendAudit(Inspector inspector) {
     private static final Set<String> BLAMELESS = Set.of(
             Derived.COUNTS.label(), Derived.BATCH.label(), Derived.DECISION.label(), Derived.DAMAGED_FILE.label());
 
+    /** A file that rots before it is read back seems wrongly written, and a verdict run that is rebuilt differs from the others'. */
+    private static final Set<String> AFTER_DAMAGE = Set.of(Derived.ARCHIVE_FILE.label(), Derived.VERDICT_RUN.label());
+
     void run() {
         boolean isSound = inspector.world().nodes().stream().noneMatch(Node::hasMiscounted);
         for (Node node : inspector.world().nodes()) {
             if (node.running() && !node.hasMiscounted()) {
                 List<HostReport.Mended> mends = node.report().mends().stream()
                         .filter(mend -> !BLAMELESS.contains(mend.kind()) || (isSound && differsFromRecount(mend)))
+                        .filter(mend -> !(node.hasHadDamage() && AFTER_DAMAGE.contains(mend.kind())))
                         .toList();
                 inspector.checkEqual(
                         mends, List.of(), Invariant.REPLICAS_AGREE, "what node " + node.id() + " has mended");

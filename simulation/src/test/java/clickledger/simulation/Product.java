@@ -15,6 +15,8 @@ import clickledger.core.replica.Claim;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.runs.PackedRunStore;
@@ -89,6 +91,12 @@ final class Product {
                 return real.claims(shard, checkpoint);
             }
         };
+    }
+
+    /** Lists in place of the click and ledger shards. Only opening is passed on, since a list has no file that could be rebuilt. */
+    static World worldOfLists(Scheduler scheduler, int nodes, Replica.Factory lists) {
+        ClusterSpec spec = Setup.oneShardOfEachKind();
+        return new World(scheduler, spec, nodes, withRoster(lists, World.founding(spec, nodes))::open);
     }
 
     static ClickShard.Builder clicks(int node, ArchiveFormat archive) {

@@ -90,6 +90,10 @@ public final class Leadership {
         withLeader(current -> current.transfer(successor));
     }
 
+    public void stepDown() {
+        withLeader(_ -> raft.stepDown());
+    }
+
     /** The voters that have been fit to lead for at least {@code fitForMs}, the most up to date first. */
     public List<MemberId> successors(long fitForMs) {
         Log log = raft.log();

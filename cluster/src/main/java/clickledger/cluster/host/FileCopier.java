@@ -5,6 +5,7 @@ import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -72,25 +73,31 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
                 return CompletableFuture.completedFuture(false);
             }
             Offer offer = newest.get();
-            return Steps.drain(new ArrayDeque<>(offer.checkpoint().files()), file -> fetchIfNewPart(file, offer.node()))
-                    .thenCompose(_ -> services.loop()
-                            .blocking(() -> offer.checkpoint().files().stream()
-                                    // A part that this replica can't read may name any of them.
-                                    .allMatch(file -> CheckpointPart.namedByIfSound(store, file)
-                                            .filter(named -> Collections.disjoint(named, lost))
-                                            .isPresent())));
+            CompletableFuture<Boolean> without = CompletableFuture.completedFuture(true);
+            for (FileRef part : offer.checkpoint().files().stream()
+                    .filter(CheckpointPart::isPart)
+                    .toList()) {
+                without = without.thenCompose(soFar -> soFar
+                        // A part that nobody can give may name any of them.
+                        ? namedBy(part, offer.node())
+                                .thenApply(named -> named.filter(files -> Collections.disjoint(files, lost))
+                                        .isPresent())
+                        : CompletableFuture.completedFuture(false));
+            }
+            return without;
         });
     }
 
-    /** It replaces no file, so the replica's own checkpoint stays whole. */
-    private CompletableFuture<Boolean> fetchIfNewPart(FileRef file, int node) {
-        if (!CheckpointPart.isPart(file)) {
-            return CompletableFuture.completedFuture(false);
-        }
-        String path = ShardFolder.filesOf(shard) + "/" + file.name();
-        return services.loop()
-                .blocking(() -> services.machine().data().exists(path))
-                .thenCompose(present -> present ? CompletableFuture.completedFuture(false) : copyFromAny(file, node));
+    /** A part that it lacks is fetched into memory, since its own checkpoint may have other bytes under that name. */
+    private CompletableFuture<Optional<List<FileRef>>> namedBy(FileRef part, int node) {
+        NodeLoop loop = services.loop();
+        FileCheck check = new FileCheck(loop, new ShardFolder(services.machine().data(), shard), pace);
+        return check.isIntact(part).thenCompose(same -> {
+            FileStore holder = same ? store : new MemoryFileStore();
+            CompletableFuture<?> fetched =
+                    same ? Steps.done() : new FileCopier(services, shard, holder, pace).copyFromAny(part, node);
+            return fetched.thenCompose(_ -> loop.blocking(() -> CheckpointPart.namedByIfSound(holder, part)));
+        });
     }
 
     private CompletableFuture<Optional<Offer>> offerOf(int node) {

@@ -24,6 +24,9 @@ final class MemberWatch {
     /** A log in which a write has waited this long is on a stalled disk. */
     private static final long STALL_MS = 500;
 
+    /** A transfer waits for the last commit, which may need a follower that lacks entries from the stalled disk. */
+    private static final long STEP_DOWN_MS = 1500;
+
     private static final long UNFIT_AFTER_STALL_MS = 10_000;
     private static final long MAX_FIT_BACKLOG_BYTES = 16 << 20;
     private static final long MAX_BACKLOG_BYTES = 64 << 20;
@@ -131,7 +134,11 @@ final class MemberWatch {
         } else {
             spread.successor(keeper.shard, leadership).ifPresent(successor -> {
                 LOG.info("{} passes its lead to node {}: {}", keeper.shard, successor.node(), flaw);
-                leadership.transfer(successor);
+                if (member.disk().unsyncedForMs() < STEP_DOWN_MS) {
+                    leadership.transfer(successor);
+                } else {
+                    leadership.stepDown();
+                }
             });
         }
     }

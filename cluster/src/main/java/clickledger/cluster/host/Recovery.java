@@ -12,6 +12,7 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.Voters;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -191,8 +192,15 @@ final class Recovery {
             }
         }
 
+        /** An empty log shows only that no leader has been heard. If every node's reads fail for a while, each has such a log. */
         private CompletableFuture<Done> dropDamagedCheckpoint() {
-            return folder.hasDamagedCheckpoint() ? loop.blocking(folder::deleteCheckpoint) : Steps.done();
+            if (!folder.hasDamagedCheckpoint()) {
+                return Steps.done();
+            }
+            return member.log().voters().equals(Voters.UNKNOWN)
+                    ? CompletableFuture.failedFuture(new IOException(
+                            "its checkpoint is unreadable, and is kept until a leader shows that it can be replaced"))
+                    : loop.blocking(folder::deleteCheckpoint);
         }
 
         /** With no cure for lost files in reach it starts anyway: every read is checked, so it serves what it can and no more. */
@@ -229,9 +237,12 @@ final class Recovery {
                         return walk(files, trusted, fetch);
                     })
                     .thenCompose(_ -> loop.blocking(() -> {
-                        // The other suspects were written after the checkpoint, and will be written again.
+                        // The other suspects were written after the checkpoint, and will be written again,
+                        // unless what can't be read names them.
+                        boolean allKnown =
+                                !folder.hasDamagedCheckpoint() && lost.stream().noneMatch(CheckpointPart::isPart);
                         doubted.stream()
-                                .filter(name -> folder.disk().exists(folder.pathOf(name)))
+                                .filter(name -> allKnown && folder.disk().exists(folder.pathOf(name)))
                                 .forEach(store::delete);
                         suspects.clear();
                         return Done.DONE;

@@ -115,7 +115,7 @@ final class LogWriter implements Closeable {
     }
 
     private void write(RecordFormat.Encoded record, Disk.Appender open) throws IOException {
-        record.writeTo(open);
+        record.writeTo(open, fileBytes);
         fileBytes += record.sizeBytes();
         fileRecords++;
     }

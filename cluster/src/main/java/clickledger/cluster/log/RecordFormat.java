@@ -14,15 +14,17 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.zip.CRC32C;
 
 /**
- * A record's bytes: its kind, its body's length, the body, a CRC-32C of those three, and a last byte. Numbers are big-endian.
- * Neither the first byte nor the last is zero, so a record that was written whole never begins or ends in a sector of zeros.
+ * A record's bytes: its kind, its body's length, the body, and a tail. The tail has the complement of the number of sectors of zeros before
+ * it, a CRC-32C of all so far, and a last byte. Numbers are big-endian. The first byte, the tail's first and the last are never zero, so
+ * a record that was written whole accounts for each of its sectors of zeros, and damage to it can't pass for an unfinished write.
  */
 final class RecordFormat {
     static final int HEAD_BYTES = 1 + Integer.BYTES;
-    static final int TAIL_BYTES = Integer.BYTES + 1;
+    static final int TAIL_BYTES = 2 * Integer.BYTES + 1;
 
     /** Where a command's payload begins in its record. */
     static final int PAYLOAD_OFFSET = HEAD_BYTES + 2 * Long.BYTES;
@@ -41,6 +43,22 @@ final class RecordFormat {
         @Override
         public boolean isSound(byte[] file, int start) {
             return RecordFormat.isSound(file, start);
+        }
+
+        @Override
+        public int tailBytes() {
+            return TAIL_BYTES;
+        }
+
+        @Override
+        public boolean accountsForItsZeros(byte[] file, int start) {
+            int tail = (int) end(file, start) - TAIL_BYTES;
+            int written = ~ByteBuffer.wrap(file).getInt(tail);
+            // The bounds matter if a lost sector has taken part of the length, so that these bytes are no tail.
+            return file[start] != 0
+                    && file[tail + TAIL_BYTES - 1] == LAST_BYTE
+                    && written <= (tail - start) / Disk.SECTOR_BYTES
+                    && written >= zeroSectors(start, tail - start, at -> file[start + at]);
         }
     };
 
@@ -61,24 +79,36 @@ final class RecordFormat {
     private static final byte RESET = 0x36;
     private static final byte TRIM = 0x37;
 
-    /** A record in three parts, so that a payload is never copied. */
-    record Encoded(byte[] head, byte[] payload, byte[] tail) {
+    /** A record in parts, so that a payload is never copied. Its tail depends on its place in the file. */
+    record Encoded(byte[] head, byte[] payload) {
         int sizeBytes() {
-            return head.length + payload.length + tail.length;
+            return head.length + payload.length + TAIL_BYTES;
         }
 
-        void writeTo(Disk.Appender file) throws IOException {
+        void writeTo(Disk.Appender file, int start) throws IOException {
             file.write(head);
             file.write(payload);
-            file.write(tail);
+            file.write(tail(start));
         }
 
+        /** As the first record of a file. */
         byte[] joined() {
             return ByteBuffer.allocate(sizeBytes())
                     .put(head)
                     .put(payload)
-                    .put(tail)
+                    .put(tail(0))
                     .array();
+        }
+
+        private byte[] tail(int start) {
+            int zeros = zeroSectors(
+                    start, head.length + payload.length, at -> at < head.length ? head[at] : payload[at - head.length]);
+            ByteBuffer tail = ByteBuffer.allocate(TAIL_BYTES).putInt(~zeros);
+            CRC32C crc = new CRC32C();
+            crc.update(head);
+            crc.update(payload);
+            crc.update(tail.array(), 0, Integer.BYTES);
+            return tail.putInt((int) crc.getValue()).put(LAST_BYTE).array();
         }
     }
 
@@ -93,12 +123,7 @@ final class RecordFormat {
                 ? command.load()
                 : NO_PAYLOAD;
         ByteBuffer.wrap(head).put(kindOf(record)).putInt(head.length - HEAD_BYTES + payload.length);
-        CRC32C crc = new CRC32C();
-        crc.update(head);
-        crc.update(payload);
-        ByteBuffer tail =
-                ByteBuffer.allocate(TAIL_BYTES).putInt((int) crc.getValue()).put(LAST_BYTE);
-        return new Encoded(head, payload, tail.array());
+        return new Encoded(head, payload);
     }
 
     /** Where the record at {@code start} says that it ends, which may be past the end of the bytes. */
@@ -114,10 +139,10 @@ final class RecordFormat {
         if (end > bytes.length || bytes[(int) end - 1] != LAST_BYTE) {
             return false;
         }
-        int tail = (int) end - TAIL_BYTES;
+        int checksum = (int) end - Integer.BYTES - 1;
         CRC32C crc = new CRC32C();
-        crc.update(bytes, start, tail - start);
-        return (int) crc.getValue() == ByteBuffer.wrap(bytes).getInt(tail);
+        crc.update(bytes, start, checksum - start);
+        return (int) crc.getValue() == ByteBuffer.wrap(bytes).getInt(checksum);
     }
 
     /**
@@ -141,6 +166,21 @@ final class RecordFormat {
             case TRIM -> new LogRecord.Trim(readBase(body));
             default -> throw new IOException(file + " has a record of the unknown kind " + bytes[start]);
         };
+    }
+
+    /** How many whole sectors hold only zeros, in bytes that lie at {@code start} in a file. It leaves a sector at its first other byte. */
+    private static int zeroSectors(int start, int length, IntUnaryOperator byteAt) {
+        int count = 0;
+        for (int from = Math.floorMod(-start, Disk.SECTOR_BYTES);
+                from + Disk.SECTOR_BYTES <= length;
+                from += Disk.SECTOR_BYTES) {
+            int zeros = 0;
+            while (zeros < Disk.SECTOR_BYTES && byteAt.applyAsInt(from + zeros) == 0) {
+                zeros++;
+            }
+            count += zeros / Disk.SECTOR_BYTES;
+        }
+        return count;
     }
 
     private static void writeBody(LogRecord record, DataOutputStream out) throws IOException {

@@ -20,6 +20,16 @@ public record SegmentScan(List<Integer> starts, Tail tail) {
         long end(byte[] file, int start);
 
         boolean isSound(byte[] file, int start);
+
+        /** How many of a record's last bytes bear on {@link #accountsForItsZeros}. */
+        default int tailBytes() {
+            return 0;
+        }
+
+        /** Whether a record that ends within the file shows that it was written with all the sectors of zeros that it has. */
+        default boolean accountsForItsZeros(byte[] file, int start) {
+            return false;
+        }
     }
 
     /** What follows the sound records. */
@@ -41,8 +51,10 @@ public record SegmentScan(List<Integer> starts, Tail tail) {
         List<Integer> starts = new ArrayList<>();
         for (int start = firstStart; !isZeros(file, start, file.length); start = (int) framing.end(file, start)) {
             if (!framing.isSound(file, start)) {
+                long end = framing.end(file, start);
                 boolean unfinished =
-                        hasGap(file, start, framing.end(file, start)) && !hasFlippedHead(file, start, framing);
+                        (end > file.length || (hasGap(file, start, end) && !framing.accountsForItsZeros(file, start)))
+                                && !hasFlippedFrame(file, start, framing);
                 return new SegmentScan(starts, unfinished ? Tail.UNFINISHED : Tail.DAMAGED);
             }
             starts.add(start);
@@ -50,29 +62,36 @@ public record SegmentScan(List<Integer> starts, Tail tail) {
         return new SegmentScan(starts, Tail.CLEAN);
     }
 
-    /** A wrong length can make a whole record seem to run on into the zeros. Undoing the flip shows it. */
-    private static boolean hasFlippedHead(byte[] file, int start, Framing framing) {
+    /** A wrong length can make a whole record seem to run on into the zeros, and a wrong tail can disown its own. Undoing the flip shows it. */
+    private static boolean hasFlippedFrame(byte[] file, int start, Framing framing) {
         byte[] trial = Arrays.copyOfRange(file, start, file.length);
-        for (int bit = 0; bit < Byte.SIZE * Math.min(framing.headBytes(), trial.length); bit++) {
-            byte mask = (byte) (1 << (bit % Byte.SIZE));
-            trial[bit / Byte.SIZE] ^= mask;
-            if (framing.isSound(trial, 0)) {
-                return true;
+        long end = framing.end(trial, 0);
+        return hasFlipIn(trial, 0, Math.min(framing.headBytes(), trial.length), framing)
+                || (end <= trial.length && hasFlipIn(trial, (int) end - framing.tailBytes(), (int) end, framing));
+    }
+
+    private static boolean hasFlipIn(byte[] trial, int from, int to, Framing framing) {
+        for (int at = from; at < to; at++) {
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                trial[at] ^= (byte) (1 << bit);
+                if (framing.isSound(trial, 0)) {
+                    return true;
+                }
+                trial[at] ^= (byte) (1 << bit);
             }
-            trial[bit / Byte.SIZE] ^= mask;
         }
         return false;
     }
 
     private static boolean hasGap(byte[] file, int start, long end) {
-        for (int from = start; from < end && end <= file.length; ) {
+        for (int from = start; from < end; ) {
             int to = Math.min(file.length, (from / Disk.SECTOR_BYTES + 1) * Disk.SECTOR_BYTES);
             if (isZeros(file, from, to)) {
                 return true;
             }
             from = to;
         }
-        return end > file.length;
+        return false;
     }
 
     private static boolean isZeros(byte[] file, int from, int to) {

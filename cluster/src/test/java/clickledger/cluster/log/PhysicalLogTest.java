@@ -243,6 +243,20 @@ class PhysicalLogTest {
     }
 
     @Test
+    void aFlippedBitIsDamageInARecordThatHasSectorsOfZerosToo() throws IOException {
+        byte[] payload = new byte[3 * Disk.SECTOR_BYTES];
+        open().append(0, new Entry.Command(1, new LogPayload(payload)));
+        String path = "log/log_inprogress_1";
+        int sizeBytes = (int) disk.sizeBytes(path);
+        disk.replace(path, Arrays.copyOf(disk.peek(path), 4096));
+        for (int bit = 0; bit < Byte.SIZE * sizeBytes; bit++) {
+            disk.flipBit(path, bit / Byte.SIZE, bit % Byte.SIZE);
+            assertThatThrownBy(this::open, "bit %d", bit).isInstanceOf(UnreadableException.class);
+            disk.flipBit(path, bit / Byte.SIZE, bit % Byte.SIZE);
+        }
+    }
+
+    @Test
     void everyCutOfTheLastSegmentIsAnUnfinishedWriteThatMissesTheMark() throws IOException {
         TestLog log = filled();
         SimulatedDisk whole = disk.copy();
@@ -368,11 +382,12 @@ class PhysicalLogTest {
     void aNewerFormatIsRefusedByNameAndIsNoDamage() throws IOException {
         open();
         ByteBuffer origin = ByteBuffer.wrap(disk.peek("log/raft-meta"));
-        int tail = origin.capacity() - RecordFormat.TAIL_BYTES;
+        int checksum = origin.capacity() - Integer.BYTES - 1;
         origin.putInt(RecordFormat.HEAD_BYTES + Integer.BYTES, 99);
         CRC32C crc = new CRC32C();
-        crc.update(origin.array(), 0, tail);
-        disk.replace("log/raft-meta", origin.putInt(tail, (int) crc.getValue()).array());
+        crc.update(origin.array(), 0, checksum);
+        disk.replace(
+                "log/raft-meta", origin.putInt(checksum, (int) crc.getValue()).array());
 
         assertThatThrownBy(this::open)
                 .isExactlyInstanceOf(IOException.class)

@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
 
     private final RandomGenerator random;
     private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
+
     private Consumer<String> onStep = _ -> {};
     private long stepsToPowerCut;
     private long replacements;
@@ -90,6 +91,11 @@ public final class SimulatedDisk implements Disk {
     /** Each read of this file gives EIO, under any name, until it is replaced or {@link #mendSectors mended}. */
     public void makeUnreadable(String path) {
         files.get(path).unreadable = true;
+    }
+
+    /** Likewise, but only while the file has this name. */
+    public void makeUnreadableInPlace(String path) {
+        files.get(path).unreadableAt = path;
     }
 
     public void mendSectors() {
@@ -340,7 +346,7 @@ public final class SimulatedDisk implements Disk {
     private SimulatedFile readable(String path) throws IOException {
         mayFail();
         SimulatedFile file = existing(path);
-        if (file.unreadable || happens(readErrorRate)) {
+        if (file.unreadable || path.equals(file.unreadableAt) || happens(readErrorRate)) {
             throw new UnreadableException(path, "Input/output error");
         }
         return file;

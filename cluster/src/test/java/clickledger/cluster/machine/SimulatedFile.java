@@ -15,6 +15,9 @@ final class SimulatedFile {
 
     long serial;
 
+    /** A name under which every read fails, or null. */
+    String unreadableAt;
+
     /** Whether its name is durable. */
     boolean named;
 

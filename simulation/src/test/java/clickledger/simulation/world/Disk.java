@@ -9,7 +9,9 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -96,9 +98,19 @@ public final class Disk {
         }
     }
 
-    Stream<FileRef> checkpointedFiles() {
+    private Stream<FileRef> checkpointedFiles() {
+        return checkpointedFiles(new HashMap<>());
+    }
+
+    /** @param parts what the parts that were read before name. It adds the others. */
+    Stream<FileRef> checkpointedFiles(Map<FileRef, List<FileRef>> parts) {
         Checkpoint checkpoint = checkpoint();
-        return checkpoint == null ? Stream.empty() : CheckpointPart.expand(files(), checkpoint.files());
+        return checkpoint == null
+                ? Stream.empty()
+                : checkpoint.files().stream()
+                        .flatMap(file -> Stream.concat(
+                                Stream.of(file),
+                                parts.computeIfAbsent(file, _ -> CheckpointPart.namedBy(files(), file)).stream()));
     }
 
     private String pathOf(String name) {

@@ -3,12 +3,16 @@ package clickledger.simulation.world;
 import clickledger.cluster.group.RaftMember;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.Entry;
+import clickledger.raft.Log;
 import clickledger.raft.MemberId;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** One shard, seen from above. It holds the replicas to what consensus promises. */
@@ -20,6 +24,11 @@ public final class Group {
     private final ShardId shard;
     private final TreeMap<Long, Applied> applied = new TreeMap<>();
     private final Map<Long, MemberId> leaders = new HashMap<>();
+
+    /** All that have led, or have been voters when no change was under way. */
+    private final Set<MemberId> admitted = new HashSet<>();
+
+    private long passedMs;
 
     Group(World world, ShardId shard) {
         this.world = world;
@@ -54,6 +63,7 @@ public final class Group {
 
     /** Asks whoever leads to pass the lead to the member. */
     public void passLeadTo(Member member) {
+        passedMs = scheduler.nowMs();
         member.raft().map(RaftMember::self).ifPresent(heir -> leaders().forEach(leader -> leader.passLeadTo(heir)));
     }
 
@@ -95,8 +105,33 @@ public final class Group {
                         .toList();
     }
 
-    /** The last command that any replica has applied, or -1. */
-    long lastAppliedIndex() {
+    /** When a test last asked for the lead to be passed. */
+    long passedMs() {
+        return passedMs;
+    }
+
+    Set<MemberId> admitted() {
+        return admitted;
+    }
+
+    /** The last command that any replica has applied, or that any member knows to be committed; or -1. */
+    long lastCommittedCommand() {
+        long last = lastAppliedIndex();
+        for (Node node : world.nodes()) {
+            Log log = on(node.id()).raft().map(RaftMember::log).orElse(null);
+            for (long index = log == null ? last : log.commitIndex();
+                    index > last && index > log.baseIndex();
+                    index--) {
+                if (log.entry(index) instanceof Entry.Command command
+                        && command.payload().sizeBytes() > 0) {
+                    last = index;
+                }
+            }
+        }
+        return last;
+    }
+
+    private long lastAppliedIndex() {
         return applied.isEmpty() ? -1 : applied.lastKey();
     }
 
@@ -122,6 +157,8 @@ public final class Group {
     }
 
     void leads(long term, MemberId leader) {
+        admitted.add(leader);
+        world.happened(world.node(leader.node()));
         MemberId first = leaders.putIfAbsent(term, leader);
         scheduler.check(
                 first == null || first.equals(leader),

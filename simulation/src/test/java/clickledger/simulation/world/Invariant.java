@@ -26,7 +26,15 @@ public enum Invariant {
     INTACT_DISK_IS_BELIEVED,
     /** A log that lacks a synced record never runs if its own mark survives, and never speaks to a node that holds a later one. */
     OLD_DISK_IS_REFUSED,
-    /** A read barrier passes only once the replica has all that any replica had applied before the read came. */
+    /** A log's own mark is stored before it speaks, and the marks that come with letters are stored within seconds. */
+    MARKS_ARE_STORED,
+    /** A node never changes a first disk that it has recorded, and a list is agreed only if every founder has recorded it. */
+    ONE_FOUNDING,
+    /** Nothing is served by or for a machine whose successor has been heard of. */
+    REPLACED_MACHINE_IS_IGNORED,
+    /** A newcomer serves only once the change that admits it is complete, and no voter that answers is swapped out. */
+    VOTERS_CHANGE_SAFELY,
+    /** A read barrier passes only once the replica has all that any member knew to be committed before the read came. */
     READS_ARE_FRESH,
     /** The same entry gives the same result on every replica, and in the end they hold the same. */
     REPLICAS_AGREE,
@@ -40,6 +48,12 @@ public enum Invariant {
     TOKENS_HOLD,
     /** Nothing throws, and no request fails but with a refusal. */
     NO_REPLICA_FAILS,
+
+    /** A replica that is invited makes its node no less ready. */
+    MOVES_KEEP_NODES_READY,
+
+    /** Where little else is wrong, a failover, the spread of a roster, a repair and a founding each end within their bound. */
+    RECOVERY_IS_PROMPT,
 
     /** Once the faults end, every request is answered, the watermark catches up and every cut period seals. */
     LIVE_AFTER_HEALING

@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.host.NumberList;
 import clickledger.cluster.net.Frame;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -26,6 +27,7 @@ public final class Network {
     private final Set<Link> cut = new HashSet<>();
     private double trouble;
     private long heldUntilMs;
+    private long calmSinceMs;
 
     Network(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -33,6 +35,7 @@ public final class Network {
 
     /** The probability, each, that a message is lost, repeated or held for seconds. */
     public void setTrouble(double probability) {
+        troubledUntil(trouble > 0 ? LONGEST_DELAY_MS : 0);
         trouble = probability;
     }
 
@@ -43,7 +46,30 @@ public final class Network {
 
     public void heal() {
         scheduler.trace(() -> "the network heals");
+        if (!cut.isEmpty()) {
+            troubledUntil(0);
+        }
         cut.clear();
+    }
+
+    /** Cuts the node off from the others, both ways. */
+    public void isolate(Node node) {
+        for (Node other : node.world().nodes()) {
+            if (other.id() != node.id()) {
+                cut(node.id(), other.id());
+                cut(other.id(), node.id());
+            }
+        }
+    }
+
+    /** For how long it has carried every message promptly. */
+    long calmForMs() {
+        return cut.isEmpty() && trouble == 0 ? Math.max(0, scheduler.nowMs() - calmSinceMs) : 0;
+    }
+
+    /** A dead leader's late heartbeats put off an election, so the trouble lasts until the last held message has come. */
+    private void troubledUntil(long afterMs) {
+        calmSinceMs = Math.max(calmSinceMs, scheduler.nowMs() + afterMs);
     }
 
     /** Whether every request that a client gave up on has had the time to arrive and take effect. */
@@ -115,6 +141,10 @@ public final class Network {
 
     @SuppressWarnings("unchecked") // It is decoded as its own class.
     private <T> T copy(T message) {
+        if (message instanceof NumberList.Numbers) {
+            // It doesn't ship, and encoding it would take a tenth of a schedule's time.
+            return message;
+        }
         try {
             return (T) Frame.of(0, message).message();
         } catch (RuntimeException e) {

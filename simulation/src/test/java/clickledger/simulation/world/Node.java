@@ -46,9 +46,18 @@ public final class Node {
     private boolean decidesWrongly;
     private boolean diskSlow;
     private boolean badDisk;
+    private boolean damaged;
     private boolean intact = true;
     private double faltering;
     private long skewMs;
+    private double lateApplying;
+    private long stalledUntilMs;
+
+    /** The last change in what is wrong with it. */
+    private long disturbedMs;
+
+    /** When a write may last have waited for long. */
+    private long heldUpMs = Long.MIN_VALUE / 2;
 
     Node(World world, int id) {
         this.world = world;
@@ -77,6 +86,7 @@ public final class Node {
     }
 
     public void start() {
+        disturb();
         if (program == null) {
             trace("starts");
             Program starting = new Program(world, this);
@@ -104,6 +114,7 @@ public final class Node {
             if (powerCut) {
                 data.cutPower();
                 config.cutPower();
+                promises.marksMayLag();
             }
         }
     }
@@ -119,6 +130,8 @@ public final class Node {
     }
 
     public void resume() {
+        disturb();
+        heldUpMs = running() ? heldUpMs : scheduler.nowMs();
         program().ifPresent(Program::resume);
     }
 
@@ -145,7 +158,7 @@ public final class Node {
         trace(newConfig.equals(config) ? "gets another data disk" : "gets other disks");
         setDiskFaltering(0);
         intact = false;
-        promises.forget();
+        promises.remounted(newConfig.equals(config));
         data = newData;
         config = newConfig;
     }
@@ -181,14 +194,19 @@ public final class Node {
 
     /** From now on, errors of the disk on this node are no bugs. */
     public void expectDiskErrors() {
+        disturb();
         badDisk = true;
     }
 
     /** Likewise, and its logs may have to be set aside. */
     public void expectDamage() {
-        badDisk = true;
+        damaged = true;
+        expectDiskErrors();
         intact = false;
-        promises.expectDamage();
+    }
+
+    public boolean hasHadDamage() {
+        return damaged;
     }
 
     /** Whether the data disk has exactly these bytes there, or no such file. */
@@ -206,20 +224,37 @@ public final class Node {
     public void skewClock(long byMs) {
         trace("has a clock that is off by " + byMs + " ms");
         skewMs = byMs;
+        disturb();
     }
 
     public void setDiskLow(boolean low) {
         diskLow = low;
+        disturb();
     }
 
     /** The share of calls that fail without saying anything about the stored bytes, as when descriptors run out. */
     public void setDiskFaltering(double share) {
         faltering = share;
+        disturb();
         data.setPassingErrorRate(share);
     }
 
     public void setDiskSlow(boolean slow) {
+        heldUpMs = diskSlow ? scheduler.nowMs() : heldUpMs;
         diskSlow = slow;
+        disturb();
+    }
+
+    /** No work on its disks ends within this time. */
+    public void stallDisk(long forMs) {
+        trace("has a disk that stalls for " + forMs + " ms");
+        stalledUntilMs = Math.max(stalledUntilMs, scheduler.nowMs() + forMs);
+    }
+
+    /** How often its replicas put off the next entry, as they do when their background work is behind. */
+    public void setLateApplying(double share) {
+        lateApplying = share;
+        disturb();
     }
 
     public void trace(String event) {
@@ -279,8 +314,41 @@ public final class Node {
         return skewMs;
     }
 
-    int diskDelayMs() {
-        return scheduler.random().nextInt(diskSlow ? 900 : scheduler.chance(0.01) ? 200 : 4);
+    boolean appliesLate() {
+        return lateApplying > 0 && scheduler.chance(lateApplying);
+    }
+
+    /** For how long it has run with nothing wrong. A skip of the clocks looks like a stall to it. */
+    long calmForMs() {
+        boolean troubled = !running()
+                || diskLow
+                || diskSlow
+                || faltering > 0
+                || lateApplying > 0
+                || skewMs != 0
+                || data.freeBytes() == 0
+                || config.freeBytes() == 0
+                || (predecessor != null && predecessor.program != null);
+        return troubled
+                ? 0
+                : Math.clamp(scheduler.nowMs() - Math.max(disturbedMs, stalledUntilMs), 0, world.msSinceSkip());
+    }
+
+    /** Whether a write may have waited for long within this time. */
+    boolean wasHeldUp(long withinMs) {
+        long sinceMs = scheduler.nowMs() - withinMs;
+        return heldUpMs > sinceMs
+                || stalledUntilMs > Math.max(0, sinceMs)
+                || world.msSinceSkip() < Math.min(withinMs, scheduler.nowMs());
+    }
+
+    private void disturb() {
+        disturbedMs = scheduler.nowMs();
+    }
+
+    long diskDelayMs() {
+        return Math.max(0, stalledUntilMs - scheduler.nowMs())
+                + scheduler.random().nextInt(diskSlow ? 900 : scheduler.chance(0.01) ? 200 : 4);
     }
 
     /** Hands a message to the program, on its loop. */

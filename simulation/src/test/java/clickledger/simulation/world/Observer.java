@@ -73,7 +73,7 @@ final class Observer implements Replica {
 
     @Override
     public boolean isCongested() {
-        return replica.isCongested();
+        return replica.isCongested() || program.node().appliesLate();
     }
 
     @Override
@@ -133,13 +133,13 @@ final class Observer implements Replica {
 
     private CompletableFuture<Done> readBarrier(ReplicaContext context) {
         step(() -> "asks for a read barrier");
-        long appliedElsewhere = group.lastAppliedIndex();
+        long committed = group.lastCommittedCommand();
         return context.readBarrier().thenApply(done -> {
             scheduler.check(
-                    appliedIndex >= appliedElsewhere,
+                    appliedIndex >= committed,
                     Invariant.READS_ARE_FRESH,
                     () -> group.shard() + " passes a read at entry " + appliedIndex + ", which came after entry "
-                            + appliedElsewhere);
+                            + committed);
             return done;
         });
     }

@@ -31,6 +31,7 @@ final class Program implements Machine {
     private final Node node;
     private final SimulatedLoop loop;
     private final SimulatedTransport transport;
+    private final Conduct conduct;
     private final clickledger.cluster.machine.Disk data;
     private final clickledger.cluster.machine.Disk config;
     private final List<Runnable> deferred = new ArrayList<>();
@@ -44,6 +45,7 @@ final class Program implements Machine {
         this.world = world;
         this.node = node;
         scheduler = world.scheduler();
+        conduct = new Conduct(this);
         long originMs = scheduler.random().nextLong(-1L << 40, 1L << 40);
         loop = new SimulatedLoop(
                 scheduler,
@@ -53,8 +55,10 @@ final class Program implements Machine {
                     throw scheduler.fail(
                             Invariant.NO_REPLICA_FAILS, "a task on the loop of node " + node.id() + " threw", failure);
                 },
-                _ -> {});
+                _ -> {},
+                conduct::checkVoters);
         transport = new SimulatedTransport(world, this);
+
         data = SteppingDisk.of(node.dataDisk(), this);
         config = SteppingDisk.of(node.configDisk(), this);
     }
@@ -98,9 +102,11 @@ final class Program implements Machine {
                 scheduler::nowMs,
                 failure -> {
                     expectDamage(failure);
+                    conduct.replicaFailed(name, failure);
                     onFailure.accept(failure);
                 },
-                onDamage);
+                onDamage,
+                () -> {});
     }
 
     @Override
@@ -123,6 +129,10 @@ final class Program implements Machine {
 
     SimulatedTransport transport() {
         return transport;
+    }
+
+    Conduct conduct() {
+        return conduct;
     }
 
     RosterCopy roster() {

@@ -1,9 +1,9 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.group.OpenedLetter;
 import clickledger.cluster.group.RaftMember;
-import clickledger.cluster.group.Senders;
-import clickledger.cluster.group.Senders.Incarnation;
-import clickledger.cluster.identity.PeerMarks;
+import clickledger.cluster.identity.IdentityFiles;
+import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.log.RecoveredLog;
 import clickledger.cluster.machine.SimulatedDisk;
@@ -11,27 +11,32 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * How far one machine's logs have come. It objects as soon as a log that has forgotten something is believed, since the loss of an
  * entry takes several more faults.
  */
 public final class Promises {
+    private record Incarnation(ShardId shard, long id) {}
+
+    /** @param marked whether the mark beside the configuration is sure to show the count */
+    private record Synced(RaftMember member, long count, boolean marked) {}
+
     private final Node node;
+    private final Map<Incarnation, Synced> logs = new HashMap<>();
 
-    /** The records that each log has synced, while the marks beside the configuration are sure to show them. */
-    private final Map<Incarnation, Long> counts = new HashMap<>();
+    /** The shards whose logs may have lost their ends in a way that only a mark can show. */
+    private final Set<String> shortened = new HashSet<>();
 
-    /** Logs that went back together with their marks, and that all their fellows know to be old. */
-    private Set<Incarnation> outdated = Set.of();
-
-    private boolean damaged;
+    /** Logs that went back together with their marks, and the nodes to which each must never speak. */
+    private Map<Incarnation, Set<Integer>> outdated = Map.of();
 
     Promises(Node node) {
         this.node = node;
@@ -39,17 +44,20 @@ public final class Promises {
 
     /** Stops the machine, and gives it an old data disk. Its marks stay, and no power cut takes them back. */
     public void putBackDisk(SimulatedDisk old) {
-        Map<Incarnation, Long> marked = Map.copyOf(counts);
+        logs.values().removeIf(log -> !log.marked());
+        Map<Incarnation, Synced> marked = Map.copyOf(logs);
         node.mount(old, node.configDisk().copy());
-        counts.putAll(marked);
+        logs.putAll(marked);
     }
 
     /**
-     * Stops the machine, and gives it both its disks as they were. Only its fellows can then tell, so it does nothing and says so
-     * unless each of them knows better of each log that would forget something. All nodes must be ready.
+     * Stops the machine, and gives it both its disks as they were. Only other nodes can then tell. It says whether it did so.
+     *
+     * @param onlyIfSafe whether to do nothing unless each fellow knows better of each log that would forget something. All nodes must
+     *     be ready then.
      */
-    public boolean putBackMachine(SimulatedDisk oldData, SimulatedDisk oldConfig) {
-        Set<Incarnation> forgetful = new HashSet<>();
+    public boolean putBackMachine(SimulatedDisk oldData, SimulatedDisk oldConfig, boolean onlyIfSafe) {
+        Map<Incarnation, Set<Integer>> forgetful = new HashMap<>();
         try {
             for (Group group : node.world().groups()) {
                 Optional<RaftMember> member = group.on(node.id()).raft();
@@ -61,10 +69,13 @@ public final class Promises {
                     return false;
                 }
                 if (!old.runs().covers(member.get().disk().mark())) {
-                    if (!allFellowsKnowBetter(group, old)) {
+                    Set<Integer> witnesses = fellowsThatKnowBetter(group, old);
+                    if (onlyIfSafe && witnesses.size() < fellows(group).size()) {
                         return false;
                     }
-                    forgetful.add(incarnation(member.get()));
+                    Set<Integer> all =
+                            node.world().nodes().stream().map(Node::id).collect(Collectors.toSet());
+                    forgetful.put(incarnation(member.get()), onlyIfSafe ? all : witnesses);
                 }
             }
         } catch (IOException _) {
@@ -72,54 +83,96 @@ public final class Promises {
             return false;
         }
         node.mount(oldData, oldConfig);
+        logs.clear();
         outdated = forgetful;
         return true;
     }
 
     /** Whether it has yet to find out that it was put back. */
     public boolean runsOutdatedLog() {
-        return outdated.stream()
+        return outdated.keySet().stream()
                 .anyMatch(log -> member(log.shard()).map(Promises::incarnation).equals(Optional.of(log)));
     }
 
-    /** With other disks, or after the power cut that may come with them, the marks may be behind for good. */
-    void forget() {
-        counts.clear();
-        outdated = Set.of();
+    /** The harm to this file or folder of a shard can read as a torn write. */
+    public void mayLoseTail(String path) {
+        shortened.add(path.split("/", 2)[0]);
     }
 
-    /** A flipped bit can read as a torn write, which only the mark shows, and a power cut may take that back. */
-    void expectDamage() {
-        damaged = true;
+    void remounted(boolean withItsMarks) {
+        outdated = Map.of();
+        if (!withItsMarks) {
+            marksMayLag();
+        }
+    }
+
+    void marksMayLag() {
+        logs.replaceAll((_, log) -> new Synced(log.member(), log.count(), false));
     }
 
     /** Comes before each message leaves the machine. */
-    void check(Request<?> message) {
-        Scheduler scheduler = node.world().scheduler();
-        scheduler.check(
-                outdated.isEmpty() || Collections.disjoint(outdated, Senders.of(message)),
-                Invariant.OLD_DISK_IS_REFUSED,
-                () -> "a log of node " + node.id() + " speaks to a node that knows it to be old");
+    void check(int toNode, Request<?> message) {
+        if (!outdated.isEmpty()) {
+            for (OpenedLetter letter : OpenedLetter.allIn(message)) {
+                node.world()
+                        .scheduler()
+                        .check(
+                                !outdated.getOrDefault(new Incarnation(letter.shard(), letter.from()), Set.of())
+                                        .contains(toNode),
+                                Invariant.OLD_DISK_IS_REFUSED,
+                                () -> "a log of node " + node.id() + " speaks to node " + toNode
+                                        + ", which knows it to be old");
+            }
+        }
         for (Group group : node.world().groups()) {
-            member(group.shard()).ifPresent(member -> {
-                long count = member.disk().mark().count();
-                Long before = counts.put(incarnation(member), count);
-                scheduler.check(
-                        damaged || before == null || count >= before,
-                        Invariant.OLD_DISK_IS_REFUSED,
-                        () -> member.self() + " of " + group.shard() + " runs on " + count + " records of " + before);
-            });
+            member(group.shard()).ifPresent(this::check);
         }
     }
 
-    private boolean allFellowsKnowBetter(Group group, RecoveredLog old) throws IOException {
-        for (Member fellow : group.members()) {
-            if (fellow.node().id() != node.id()
-                    && old.runs().covers(PeerMarks.durable(fellow.node().configDisk(), group.shard(), old.self()))) {
-                return false;
+    private void check(RaftMember member) {
+        long count = member.disk().mark().count();
+        Synced before = logs.put(incarnation(member), new Synced(member, count, true));
+        Scheduler scheduler = node.world().scheduler();
+        scheduler.check(
+                before == null
+                        || count >= before.count()
+                        || (!before.marked()
+                                && shortened.contains(member.shard().toString())),
+                Invariant.OLD_DISK_IS_REFUSED,
+                () -> member.self() + " of " + member.shard() + " runs on " + count + " records of " + before.count());
+        if (before == null || !member.equals(before.member())) {
+            long marked = IdentityFiles.marks(node.configDisk(), MarkFile.OWN)
+                    .apply(new MarkFile.Key(
+                            node.id(), member.shard(), member.self().incarnation()))
+                    .count();
+            scheduler.check(
+                    marked >= count,
+                    Invariant.MARKS_ARE_STORED,
+                    () -> member.self() + " of " + member.shard() + " starts on " + count + " records, and has marked "
+                            + marked);
+        }
+    }
+
+    /** It syncs their marks first, so that no power cut can take them back. */
+    private Set<Integer> fellowsThatKnowBetter(Group group, RecoveredLog old) throws IOException {
+        MarkFile.Key key = new MarkFile.Key(node.id(), group.shard(), old.self().incarnation());
+        Set<Integer> witnesses = new HashSet<>();
+        for (Node fellow : fellows(group)) {
+            fellow.configDisk().sync(MarkFile.PEERS);
+            if (!old.runs()
+                    .covers(IdentityFiles.marks(fellow.configDisk(), MarkFile.PEERS)
+                            .apply(key))) {
+                witnesses.add(fellow.id());
             }
         }
-        return true;
+        return witnesses;
+    }
+
+    private List<Node> fellows(Group group) {
+        return group.members().stream()
+                .map(Member::node)
+                .filter(other -> other.id() != node.id())
+                .toList();
     }
 
     private Optional<RaftMember> member(ShardId shard) {

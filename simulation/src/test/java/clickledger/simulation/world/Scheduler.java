@@ -1,6 +1,8 @@
 package clickledger.simulation.world;
 
+import java.util.EnumSet;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -19,6 +21,7 @@ public final class Scheduler {
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final SplittableRandom random;
+    private Set<Invariant> demanded = EnumSet.allOf(Invariant.class);
     private long nowMs;
     private long scheduled;
     private int eventsThisMs;
@@ -85,8 +88,13 @@ public final class Scheduler {
         return violation;
     }
 
+    /** For a schedule whose faults go past what the product promises to survive. */
+    public void demandOnly(Set<Invariant> invariants) {
+        demanded = invariants;
+    }
+
     public void check(boolean holds, Invariant invariant, Supplier<String> detail) {
-        if (!holds) {
+        if (!holds && demanded.contains(invariant)) {
             throw fail(invariant, detail.get(), null);
         }
     }

@@ -19,6 +19,7 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
     private final LongSupplier clock;
     private final Consumer<Throwable> onFailure;
     private final Consumer<DamagedFileException> onDamage;
+    private final Runnable afterTask;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
     private boolean stopped;
@@ -28,7 +29,9 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
             Program program,
             LongSupplier clock,
             Consumer<Throwable> onFailure,
-            Consumer<DamagedFileException> onDamage) {
+            Consumer<DamagedFileException> onDamage,
+            Runnable afterTask) {
+        this.afterTask = afterTask;
         this.scheduler = scheduler;
         this.program = program;
         this.clock = clock;
@@ -94,6 +97,9 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
         try {
             if (!stopped) {
                 task.run();
+            }
+            if (!isStopped()) {
+                afterTask.run();
             }
         } catch (RuntimeException e) {
             if (program.isAlive()) {

@@ -29,14 +29,14 @@ final class SimulatedTransport implements Transport {
     @Override
     public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
         program.checkAlive();
-        program.node().promises().check(request);
+        program.node().promises().check(node, request);
         return world.network().call(self(), node, request, timeoutMs, program.loop(), deliveryTo(node));
     }
 
     @Override
     public void send(int node, Request<?> request) {
         program.checkAlive();
-        program.node().promises().check(request);
+        program.node().promises().check(node, request);
         world.network().post(self(), node, request, deliveryTo(node));
     }
 
@@ -65,8 +65,10 @@ final class SimulatedTransport implements Transport {
         }
         Hello hello = program.roster().directory().hello(world.spec().clusterId(), node);
         return sent -> world.machineAt(node).receive(callee -> {
+            callee.conduct().greeted(hello);
             callee.roster().directory().admit(hello, sent);
-            return callee.transport().dispatch(self(), sent);
+            return callee.conduct()
+                    .receive(hello, sent, () -> callee.transport().dispatch(self(), sent));
         });
     }
 }

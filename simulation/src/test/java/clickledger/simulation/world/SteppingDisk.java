@@ -1,11 +1,13 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.identity.IdentityFiles;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.ShardId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -17,6 +19,8 @@ final class SteppingDisk {
 
     /** What each shard's durable checkpoint names, by name. */
     private final Map<ShardId, Map<String, FileRef>> checkpointed = new HashMap<>();
+
+    private final Map<ShardId, Map<FileRef, List<FileRef>>> parts = new HashMap<>();
 
     private SteppingDisk(Disk disk, Program program) {
         this.disk = disk;
@@ -36,6 +40,11 @@ final class SteppingDisk {
         if (method.equals("delete") && ((String) arguments[0]).endsWith("/log") && disk.exists((String) arguments[0])) {
             // A crash may leave half of a removed replica's log.
             program.node().expectDamage();
+            program.node().promises().mayLoseTail((String) arguments[0]);
+            program.node().world().happened(program.node());
+        }
+        if (method.equals("replace") && arguments[0].equals(IdentityFiles.FIRST_DISKS)) {
+            program.node().world().founders().records(program.node(), IdentityFiles.firstDisks((byte[]) arguments[1]));
         }
         if (method.equals("rename") && ((String) arguments[1]).contains("log.retired")) {
             program.scheduler()
@@ -121,7 +130,7 @@ final class SteppingDisk {
         return checkpointed.computeIfAbsent(
                 shard,
                 _ -> folder(shard)
-                        .checkpointedFiles()
+                        .checkpointedFiles(parts.computeIfAbsent(shard, _ -> new HashMap<>()))
                         .collect(Collectors.toMap(FileRef::name, file -> file, (first, _) -> first)));
     }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A cluster of simulated machines that run the shipping consensus, logs, disk identity and catch-up. It knows nothing of clicks. */
@@ -41,6 +42,8 @@ public final class World {
     private final Network network;
     private final List<Node> nodes = new ArrayList<>();
     private final Map<ShardId, Group> groups = new LinkedHashMap<>();
+    private final Founders founders = new Founders(this);
+    private Consumer<Node> onEvent = _ -> {};
     private ClusterDefinition definition;
     private NodeService service = (_, _) -> Caller.absent();
     private long skippedMs;
@@ -56,6 +59,7 @@ public final class World {
         spec.allShards().forEach(shard -> groups.put(shard, new Group(this, shard)));
         IntStream.rangeClosed(1, nodeCount).forEach(id -> nodes.add(new Node(this, id)));
         scheduler.after(0, () -> nodes.forEach(Node::start));
+        new TimeBounds(this).watch();
     }
 
     /** Before anything has run. */
@@ -77,6 +81,19 @@ public final class World {
 
     public void serveNodeRequests(NodeService with) {
         service = with;
+    }
+
+    /** The listener hears where a log has been opened or deleted, a member has begun to lead, or its voters have changed. */
+    public void onEvent(Consumer<Node> listener) {
+        onEvent = listener;
+    }
+
+    void happened(Node where) {
+        onEvent.accept(where);
+    }
+
+    public Founders founders() {
+        return founders;
     }
 
     public Scheduler scheduler() {
@@ -122,6 +139,21 @@ public final class World {
                 .map(program -> program.roster().current())
                 .max(Comparator.comparingLong(Roster::version))
                 .orElseGet(() -> Roster.founding(definition));
+    }
+
+    /** Whether all running nodes have the same roster. */
+    public boolean agreesOnRoster() {
+        return nodes.stream()
+                        .flatMap(node -> node.program().stream())
+                        .map(program -> program.roster().current().version())
+                        .distinct()
+                        .count()
+                <= 1;
+    }
+
+    /** For how long nothing has been wrong with the network or any node. */
+    long calmForMs() {
+        return nodes.stream().mapToLong(Node::calmForMs).reduce(network.calmForMs(), Math::min);
     }
 
     /** How clients reach the cluster. */

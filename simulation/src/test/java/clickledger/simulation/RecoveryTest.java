@@ -1,0 +1,79 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.host.NumberList;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Faults that random schedules have found, scripted so that they don't depend on a seed. */
+class RecoveryTest {
+    private static final ShardId SHARD = ShardId.click(0);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final World world =
+            Product.worldOfLists(scheduler, 3, (context, checkpoint) -> new NumberList(context, checkpoint, true));
+    private final Inspector inspector = new Inspector(world);
+    private int added;
+
+    @BeforeEach
+    void writeUntilLogsAreTrimmed() {
+        add(100);
+        scheduler.runFor(3000);
+    }
+
+    @Test
+    void allNodesKeepTheirCheckpointsWhileNothingCanBeRead() {
+        for (Node node : world.nodes()) {
+            node.crash();
+            node.expectDamage();
+            node.dataDisk().paths(".*").forEach(node.dataDisk()::makeUnreadable);
+            node.start();
+        }
+        scheduler.runFor(5000);
+        world.nodes().forEach(node -> node.dataDisk().mendSectors());
+
+        assertThat(world.group(SHARD).members())
+                .allMatch(member -> member.disk().isWhole());
+        assertThat(inspector.ask(SHARD, new NumberList.Read(true)).all()).hasSize(added);
+    }
+
+    /** The others have other bytes, of the same size, in that file and in the part that names it. */
+    @Test
+    void aFileThatOnlyItsOwnPartNamesIsMendedByCopyingACheckpoint() {
+        Member member = world.group(SHARD).on(2);
+        member.node().expectDamage();
+        member.node().dataDisk().flipBit(SHARD + "/files/numbers-1");
+
+        assertThat(inspector
+                        .await(SHARD, member, new NumberList.Read(false), _ -> true)
+                        .all())
+                .hasSize(added);
+    }
+
+    @Test
+    void aStalledLeaderGivesWayThoughAFollowerWaitsForEntriesFromItsDisk() {
+        Node leader = world.group(SHARD).leaders().getFirst().node();
+        world.network().isolate(world.node(leader.id() % 3 + 1));
+        scheduler.runFor(1000);
+        add(1);
+        leader.stallDisk(60_000);
+        world.network().heal();
+
+        CompletableFuture<?> write = world.outside().callLeader(SHARD, new NumberList.Add(added, 0), 5000);
+        scheduler.runUntil(write::isDone, 6000);
+        assertThat(write).isCompleted();
+    }
+
+    private void add(int count) {
+        for (int i = 0; i < count; i++) {
+            inspector.ask(SHARD, new NumberList.Add(added++, 1000));
+        }
+    }
+}
