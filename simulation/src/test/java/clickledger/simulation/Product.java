@@ -96,7 +96,8 @@ final class Product {
     /** Lists in place of the click and ledger shards. Only opening is passed on, since a list has no file that could be rebuilt. */
     static World worldOfLists(Scheduler scheduler, int nodes, Replica.Factory lists) {
         ClusterSpec spec = Setup.oneShardOfEachKind();
-        return new World(scheduler, spec, nodes, withRoster(lists, World.founding(spec, nodes))::open);
+        Replica.Factory replicas = withRoster(lists, World.founding(spec, nodes));
+        return new World(scheduler, spec, nodes, (context, checkpoint) -> replicas.open(context, checkpoint));
     }
 
     static ClickShard.Builder clicks(int node, ArchiveFormat archive) {

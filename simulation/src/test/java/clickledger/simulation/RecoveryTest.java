@@ -3,6 +3,8 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.NumberList;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
@@ -69,6 +71,27 @@ class RecoveryTest {
         CompletableFuture<?> write = world.outside().callLeader(SHARD, new NumberList.Add(added, 0), 5000);
         scheduler.runUntil(write::isDone, 6000);
         assertThat(write).isCompleted();
+    }
+
+    @Test
+    void aRemovedReplicaIsDeletedThoughItsDiskFailsAtFirst() {
+        Scheduler ownScheduler = new Scheduler(1);
+        World four = Product.worldOfLists(ownScheduler, 4, NumberList::new);
+        Node drained = four.node(1);
+        drained.expectDiskErrors();
+        drained.crashWhen(step -> {
+            if (step.contains("disk: deletes") && step.contains(SHARD + "/log/")) {
+                drained.crashWhen(null);
+                drained.setDiskFaltering(1);
+                ownScheduler.after(1000, () -> drained.setDiskFaltering(0));
+            }
+            return false;
+        });
+
+        new Inspector(four).ask(ShardId.CONTROL, new RosterChange.Assign(drained.id(), Roster.Duty.DRAINED));
+
+        assertThat(ownScheduler.runUntil(() -> !drained.dataDisk().exists(SHARD.toString()), Inspector.PATIENCE_MS))
+                .isTrue();
     }
 
     private void add(int count) {

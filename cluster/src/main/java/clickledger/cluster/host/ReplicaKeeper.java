@@ -58,6 +58,7 @@ final class ReplicaKeeper {
     private volatile @Nullable ReplicaRun run;
     private volatile boolean inTransit;
     private CompletableFuture<Done> pause = Steps.done();
+    private boolean closed;
     private long invitedUntilMs;
     private long pauseMs = FIRST_PAUSE_MS;
 
@@ -85,7 +86,7 @@ final class ReplicaKeeper {
                 CompletableFuture.anyOf(ready, last)
                         .thenCompose(_ -> Steps.repeat(() -> !last.isDone(), this::runAndRest))
                         .thenCompose(_ -> closeMember())
-                        .thenCompose(_ -> last.join() instanceof Ending.Removed ? delete() : Steps.done()),
+                        .thenCompose(_ -> last.join() instanceof Ending.Removed ? deleteUntilDone() : Steps.done()),
                 (_, failure) -> {
                     if (failure != null) {
                         LOG.error("{} could not be put away", shard, failure);
@@ -125,6 +126,7 @@ final class ReplicaKeeper {
     }
 
     void close() {
+        closed = true;
         end(new Ending.Closed());
     }
 
@@ -288,6 +290,21 @@ final class ReplicaKeeper {
         pauseMs = repeated ? Math.min(MAX_PAUSE_MS, pauseMs * 2) : FIRST_PAUSE_MS;
         pause = last.isDone() ? Steps.done() : loop.after(pauseMs);
         return pause;
+    }
+
+    /** Only the next start would come back to it otherwise. A new invitation must not wait for it. */
+    private CompletableFuture<Done> deleteUntilDone() {
+        return delete().exceptionallyCompose(failure -> {
+            if (closed || loop.elapsedMs() < invitedUntilMs) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            LOG.warn(
+                    "{}: cannot delete its folder, and tries again: {}",
+                    shard,
+                    Refusal.unwrap(failure).toString());
+            pause = loop.after(MAX_PAUSE_MS);
+            return pause.thenCompose(_ -> deleteUntilDone());
+        });
     }
 
     private CompletableFuture<Done> delete() {
