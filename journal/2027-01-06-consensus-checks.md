@@ -152,72 +152,142 @@ The journal's other replication bugs have no counterpart here. They were in thre
 
 ## Planted bugs around the core
 
-[cluster.bugs](experiments/cluster.bugs) has 48 for the module `cluster`, planted against `ConsensusSimulationTest`. **Seeds found 25 and missed 23.**
-The counts are from daf7768 with the additions below. Time allowed most misses only 1,000 seeds or fewer.
+[cluster.bugs](experiments/cluster.bugs) has 48 for the module `cluster`, planted against `ConsensusSimulationTest`. At first seeds found 25.
+Scripted tests caught 16 more, and nothing caught 7. **Now seeds find all 48.** None proved harmless.
 
-The simulation saw a forgetful voter only once an entry was lost, and never put a machine back with its marks. It now does that when all fellows
-know better, and `OLD_DISK_IS_REFUSED` objects as soon as an old log runs or speaks. That invariant found 10 of the 25. Sound code is clean in 3,000 seeds.
+More seeds were not the cure. The simulation waited for a lost entry or a stall of 90 s, and most of these bugs need several more faults to cause either.
 
-| found | from | seeds | what broke |
+| change | misses that it found |
+|---|---|
+| Rules checked as they apply: marks, first disks, generations, changes of voters, invitations | 8 |
+| Time bounds while little else is wrong, and schedules with few kinds of fault, so that those times occur | 2 |
+| A fresh disk no longer clears what its node's logs had synced, and damage excuses only its own shard | 3 |
+| New faults: reads that fail for a while or in one place, a whole folder damaged, replicas that apply late or write their own bytes | 6 |
+| Schedules past the promise, which demand only the rules of identity | 4 |
+
+Faults also follow elections and changes of voters now. I did not measure that by itself.
+
+"Seeds" counts to the first that fails, from seed 0, so it is one draw and not a rate. "Before" is the first simulation's count. † marks an `IdentitySchedule`.
+‡ marks a bug that changes how a mark is stored, so that the checker no longer finds the mark. That says little, and the count before, by harm, is the better evidence.
+
+From the journal:
+
+| bug | before | seeds | what broke |
 |---|---|---|---|
-| An answer about founding is filed under the wrong node | The journal | 1 | `LIVE_AFTER_HEALING` |
-| A member goes on after a write that failed | The journal | 17 | `OLD_DISK_IS_REFUSED` |
-| A full disk or a passing error costs an incarnation | The journal | 3 | `INTACT_DISK_IS_BELIEVED` |
-| A torn write is taken for damage | The journal | 19 | `INTACT_DISK_IS_BELIEVED` |
-| Peers are asked once, at the start | The journal | 215 | `OLD_DISK_IS_REFUSED` |
-| A peer's objection is not stored | The journal | 34 | `LIVE_AFTER_HEALING` |
-| A letter's addressee is not checked | The journal | 12 | `LIVE_AFTER_HEALING` |
-| A disk is not held against its own mark | The journal | 9 | `OLD_DISK_IS_REFUSED` |
-| One mark a node, held against every incarnation | A simpler reading | 139 | `OLD_DISK_IS_REFUSED` |
-| One mark a node, which a new incarnation erases | A simpler reading | 14 | `OLD_DISK_IS_REFUSED` |
-| A mark holds an index, and no term | A simpler reading | 367 | `OLD_DISK_IS_REFUSED` |
-| A mark holds a term and an index | A simpler reading | 367 | `OLD_DISK_IS_REFUSED` |
-| Marks are written by timer | A simpler reading | 33 | `OLD_DISK_IS_REFUSED` |
-| Peers don't vouch | A simpler reading | 34 | `OLD_DISK_IS_REFUSED` |
-| A log talks to a peer before that has vouched | A simpler reading | 215 | `OLD_DISK_IS_REFUSED` |
-| A replica that is made again reuses its incarnation | A simpler reading | 1 | `LIVE_AFTER_HEALING` |
-| An answer leaves before the sync | Another kind | 17 | `INTACT_DISK_IS_BELIEVED` |
-| The mark is written before the sync | Another kind | 18 | `INTACT_DISK_IS_BELIEVED` |
-| A start doesn't sync what the last run wrote | Another kind | 175 | `INTACT_DISK_IS_BELIEVED` |
-| A segment is begun before the last is synced | Another kind | 13 | `INTACT_DISK_IS_BELIEVED` |
-| A truncation is not recorded | Another kind | 22 | `INTACT_DISK_IS_BELIEVED` |
-| A log is trimmed past its checkpoint | Another kind | 20 | `LIVE_AFTER_HEALING` |
-| A copy is installed though files are missing | Another kind | 39 | `NO_REPLICA_FAILS` |
-| A read skips the barrier | Another kind | 13 | `READS_ARE_FRESH` |
-| An open proposal is refused as not stored | Another kind | 18 | `CONFIRMED_IS_KEPT` |
+| An answer about founding is filed under the wrong node | 1 | 1 | `LIVE_AFTER_HEALING` |
+| A newcomer serves before its change is complete | none in 1,000 | 7 | `VOTERS_CHANGE_SAFELY` |
+| A member goes on after a write that failed | 17 | 445 | `INTACT_DISK_IS_BELIEVED` |
+| A full disk or a passing error costs an incarnation | 3 | 35 | `INTACT_DISK_IS_BELIEVED` |
+| A torn write is taken for damage | 19 | 2,682 | `INTACT_DISK_IS_BELIEVED` |
+| Damage is taken for a torn write | none in 200 | 1,711 | `OLD_DISK_IS_REFUSED` |
+| One damaged file is repaired for each restart | none in 200 | 21 | `RECOVERY_IS_PROMPT` |
+| Peers are asked once, at the start | 215 | 192 | `OLD_DISK_IS_REFUSED` |
+| Peers save marks only every fifth second | none in 200 | 1 | `MARKS_ARE_STORED` |
+| Peers hear marks only once a second | none in 1,000 | 4 | `MARKS_ARE_STORED` |
+| A peer's objection is not stored | 34 | 103 | `LIVE_AFTER_HEALING` |
+| Marks are deleted with their log | none in 1,000 | 4,338 | `OLD_DISK_IS_REFUSED` |
+| A log that was set aside never returns | none in 1,000 | 23 | `LIVE_AFTER_HEALING` |
+| A log that is taken back is trusted after one reading | none in 200 | 18 | `LIVE_AFTER_HEALING` |
+| A late application swaps out a live voter | none in 1,000 | 4 | `VOTERS_CHANGE_SAFELY` |
+| A replaced machine still counts | none in 1,000 | 15 | `REPLACED_MACHINE_IS_IGNORED` |
+| A letter's addressee is not checked | 12 | 4 | `LIVE_AFTER_HEALING` |
+| A leader with a stalled disk keeps its lead | none in 200 | 933 | `RECOVERY_IS_PROMPT` |
+| A node learns of a roster only when it is offered | none in 1,000 | 24 | `RECOVERY_IS_PROMPT` |
+| A node is unready while a replica arrives or leaves | none in 200 | 4 | `MOVES_KEEP_NODES_READY` |
 
-Each test below was run with its bug planted, and failed. "None" means that the host's `ReplicationTest` and `DiskFaultTest` passed; the fault tests on real
-processes were not tried.
+The simpler readings about marks and founding, and the journal's missing check of a disk's own mark:
 
-| missed | from | seeds tried | scripted test |
+| bug | before | seeds | what broke |
 |---|---|---|---|
-| A newcomer serves before its change is complete | The journal | 1,000 | None |
-| Damage is taken for a torn write | The journal | 200 | `everyFlippedBitIsDamageAndNeverAnUnfinishedWrite` |
-| One damaged file is repaired for each restart | The journal | 200 | None |
-| Peers save marks only every fifth second | The journal | 200 | `damageBesideTheConfigurationOrToTheLabelCostsNoIncarnation`, by chance |
-| Peers hear marks only once a second | The journal | 1,000 | None |
-| Marks are deleted with their log | The journal | 1,000 | `aReplicaThatIsMadeAgainIsAnotherMemberAndItsOldCopyIsStillRefused` |
-| A log that was set aside never returns | The journal | 1,000 | `aLogThatBecomesReadableAgainReplacesASuccessorThatNobodyTookIn` |
-| A log that is taken back is trusted after one reading | The journal | 200 | `aLogThatIsReadableOnlyOnceItIsSetAsideEndsInANewIncarnationToo` |
-| A late application swaps out a live voter | The journal | 1,000 | None. Seeds first found it about once in 2,800 |
-| A replaced machine still counts | The journal | 1,000 | `aMachineIsIgnoredOnceItsSuccessorHasCalledThoughNoRosterSaysSo` |
-| A leader with a stalled disk keeps its lead | The journal | 200 | None |
-| A node learns of a roster only when it is offered | The journal | 1,000 | None |
-| A node is unready while a replica arrives or leaves | The journal | 200 | None |
-| A count has no run id | A simpler reading | 1,000 | `aRestoredMachineThatRunsOnToTheSameCountIsStillFoundOut` |
-| No mark is written at a start | A simpler reading | 3,000 | `aStartMarksWhatTheLastRunSyncedAndDidNotMark` |
-| A peer takes a mark from a disk that doesn't cover the last | A simpler reading | 1,000 | `aRestoredMachineThatRunsOnToTheSameCountIsStillFoundOut` |
-| Founders' ids are derived, not random | A simpler reading | 200 | `aSecondFoundingFromFreshFoldersHasOtherVoters` |
-| A majority founds | A simpler reading | 200 | `nodesThatRecordedDifferentFirstDisksFoundNothing` |
-| A node's second disk founds in place of its first | A simpler reading | 200 | `nodesThatRecordedDifferentFirstDisksFoundNothing` |
-| A founder doesn't take the word of one that has founded | A simpler reading | 1,000 | `aFounderTakesTheWordOfOneThatHasFounded` |
-| A copy leaves no marker | Another kind | 1,000 | `ShardFolderTest`, written for it |
-| A read doesn't wait for its index to be applied | Another kind | 1,000 | `ReadBarriersTest`, written for it |
-| A read joins a round that has begun | Another kind | 1,000 | `ReadBarriersTest`, written for it |
+| A disk is not held against its own mark | 9 | 6 | `OLD_DISK_IS_REFUSED` |
+| One mark a node, held against every incarnation | 139 | 1 ‡ | `MARKS_ARE_STORED` |
+| One mark a node, which a new incarnation erases | 14 | 6 | `OLD_DISK_IS_REFUSED` |
+| A mark holds an index, and no term | 367 | 1 ‡ | `MARKS_ARE_STORED` |
+| A mark holds a term and an index | 367 | 186 ‡ | `MARKS_ARE_STORED` |
+| A count has no run id | none in 1,000 | 211 † | `OLD_DISK_IS_REFUSED` |
+| Marks are written by timer | 33 | 4 | `MARKS_ARE_STORED` |
+| No mark is written at a start | none in 3,000 | 1 | `MARKS_ARE_STORED` |
+| Peers don't vouch | 34 | 103 | `OLD_DISK_IS_REFUSED` |
+| A log talks to a peer before that has vouched | 215 | 404 | `OLD_DISK_IS_REFUSED` |
+| A peer takes a mark from a disk that doesn't cover the last | none in 1,000 | 227 † | `OLD_DISK_IS_REFUSED` |
+| A replica that is made again reuses its incarnation | 1 | 3 | `OLD_DISK_IS_REFUSED` |
+| Founders' ids are derived, not random | none in 200 | 14 | `OLD_DISK_IS_REFUSED` |
+| A majority founds | none in 200 | 5 | `ONE_FOUNDING` |
+| A node's second disk founds in place of its first | none in 200 | 2 † | `ONE_FOUNDING` |
+| A founder doesn't take the word of one that has founded | none in 1,000 | 28 † | `RECOVERY_IS_PROMPT` |
 
-More seeds would probably not help with most. No schedule founds twice or replaces a machine during the founding, and none bounds the time of a repair or a failover.
-A machine is put back only once its fellows' stored marks show it, which hides marks that reach them late. Not planted: the missing sync of a
-directory, since the simulated disk stands in for that code; Ratis's hangs in closing; and the bugs of the cluster time, the clients and the replicas.
+Other kinds:
+
+| bug | before | seeds | what broke |
+|---|---|---|---|
+| An answer leaves before the sync | 17 | 5 | `INTACT_DISK_IS_BELIEVED` |
+| The mark is written before the sync | 18 | 259 | `INTACT_DISK_IS_BELIEVED` |
+| A start doesn't sync what the last run wrote | 175 | 39 | `INTACT_DISK_IS_BELIEVED` |
+| A segment is begun before the last is synced | 13 | 3 | `INTACT_DISK_IS_BELIEVED` |
+| A truncation is not recorded | 22 | 194 | `INTACT_DISK_IS_BELIEVED` |
+| A log is trimmed past its checkpoint | 20 | 23 | `LIVE_AFTER_HEALING` |
+| A copy leaves no marker | none in 1,000 | 8 | `CHECKPOINT_IS_WHOLE` |
+| A copy is installed though files are missing | 39 | 117 | `CHECKPOINT_IS_WHOLE` |
+| A read skips the barrier | 13 | 2 | `READS_ARE_FRESH` |
+| A read doesn't wait for its index to be applied | none in 1,000 | 5 | `READS_ARE_FRESH` |
+| A read joins a round that has begun | none in 1,000 | 5 | `READS_ARE_FRESH` |
+| An open proposal is refused as not stored | 18 | 3 | `CONFIRMED_IS_KEPT` |
+
+Some bugs in the order of writes take longer than before, "a torn write is taken for damage" most of all. My guess is that crashes at a durable step are now a smaller
+share of the faults. "Marks are deleted with their log" is past CI's 3,000 seeds. Scripted tests hold both.
+
+Not planted: the missing sync of a directory, since the simulated disk stands in for that code; Ratis's hangs in closing; and the bugs of the cluster time, the clients and the replicas.
+
+### What the stricter schedules found in the product
+
+Each has a scripted test, in `RecoveryTest` or `PhysicalLogTest`.
+
+| fault | how often | mended by |
+|---|---|---|
+| Reads failed on all nodes for a while. Each began a new log, took its emptiness for a whole history, and deleted its unreadable checkpoint. **The shard was lost** | Seed 89 | The checkpoint stays until a leader has been heard |
+| All nodes lost power with their marks unsynced, and a bit flipped in a record that had a sector of zeros. It passed for a torn write, and **a confirmed entry was lost** | 1 in 80,000 | A record's tail counts its sectors of zeros |
+| A stalled leader never passed its lead: the transfer waited for a commit, which needed a follower, which needed entries from the stalled disk | 3 in 80,000 | It steps down after 1.5 s |
+| A damaged file was never mended if the others had other bytes in the part that names it, since the replica read its own part for theirs | 2 in 800 | The offered part is fetched into memory |
+| A removed replica whose deletion met a passing error stayed on the disk until the next start | 1 in a million | It tries again |
+
+For the torn write I weighed a search for a single flipped bit, through the checksum's linearity. It needs no new field, but finds only single bits, and takes
+a torn record of 1 MiB for damage once in 500. The count costs 4 bytes a record and about one byte read a sector. It leaves one case that nothing can tell: a flip that
+clears the only set bit of a sector.
+
+The first four, planted again:
+
+| bug | seeds | what broke |
+|---|---|---|
+| A newcomer deletes a checkpoint that it can't read | 34 | `LIVE_AFTER_HEALING` |
+| An offered part is read from the replica's own file of that name | 667 | `LIVE_AFTER_HEALING` |
+| A stalled leader waits for its transfer | 9,129 | `RECOVERY_IS_PROMPT` |
+| A damaged record with a sector of zeros is taken for a torn write | 1,711 | `OLD_DISK_IS_REFUSED` |
+
+Failures that were the simulation's own:
+
+- A dead leader's held heartbeats put off an election, and the audit's own transfers kept a lead moving. The bound on a failover now starts after both.
+- A skip of days ends a replica's distrust of its files, so stops for damage count together only within one calm spell.
+- Reads that failed for whichever file had a name left no log able to live. The fault now stays with one file.
+- A cache of parts by `FileRef` mixed two shards' parts, in 60 of a million schedules. That showed a weakness that remains. A `CheckedFile` stores each block's CRC big-endian, so two
+  sound files that differ in one block have the same whole-file CRC once in 65,536, and not once in 2³². Rot, which leaves the block's CRC as it was, is found in full.
+
+### Cost and long runs
+
+The checks first made consensus schedules 20 to 60% dearer. Lists no longer decode their files for each read, and the checker remembers parts. Timed in both orders on two
+8-core virtual machines of different speeds, against 614a1c4, whose product also does less:
+
+| schedules | CPU seconds before | after |
+|---|---|---|
+| 3,000 of the consensus layer | 823 and 545 | 598 and 411 |
+| 1,000 of the whole system | 623 and 292 | 705 and 400 |
+
+All the long runs were on f396b93 with these changes.
+
+| schedules | result |
+|---|---|
+| 1,000,032 of the consensus layer | 61 failed: the cache and the deletion above |
+| 200,000 past the promise | None failed |
+| 52,735 of the whole system | 18 failed, all in `MendAudit`. In 17 a sound replica said that it differed from the recount. In one, a replica with many damaged files copied another's state |
 
 ## The search
 
