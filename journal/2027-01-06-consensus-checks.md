@@ -286,8 +286,16 @@ All the long runs were on f396b93 with these changes.
 | schedules | result |
 |---|---|
 | 1,000,032 of the consensus layer | 61 failed: the cache and the deletion above |
+| 1,106,972 of the consensus layer, with both mended | 2 never recovered: seeds 1,459,650 and 1,657,922, below. None lost an entry |
 | 200,000 past the promise | None failed |
 | 52,735 of the whole system | 18 failed, all in `MendAudit`. In 17 a sound replica said that it differed from the recount. In one, a replica with many damaged files copied another's state |
+
+**Not mended.** In both stalls a log was readable once it had been set aside, and failed each time that it was taken back. Every such try sets the newcomer's log aside, and then
+begins another. With a second disk lost, the shard elected nobody. My guess, not confirmed, is that the newcomer was a voter already and its log didn't say so. Then
+`ShardLogs.open` should go back to the newcomer's log when the old one fails.
+
+`MendAudit` excuses a wrong archive file or verdict run on a node whose files were damaged: rot before the read-back looks like a wrong write, and a rebuilt run has other bytes.
+The harm to a disk no longer waits for a damaged carried file that no checkpoint names, which nothing repairs or needs.
 
 ## The search
 

@@ -272,8 +272,9 @@ final class DiskFaults {
         }
         node.trace("has " + paths + " damaged");
         node.expectDamage();
+        // A carried file is needed only once a checkpoint names it.
         Map<String, byte[]> archive = paths.stream()
-                .filter(path -> path.endsWith(".parquet"))
+                .filter(path -> path.endsWith(".parquet") && !path.contains("_carried-"))
                 .collect(Collectors.toMap(path -> path, node.dataDisk()::peek));
         paths.forEach(harm);
         unsound.put(node, () -> false);
