@@ -106,14 +106,12 @@ class LayeringTest {
                 .check(PRODUCT);
     }
 
-    /** Its folder gains a thousand files a day, for ever. Only the rebuilding of lost files needs them all. */
+    /** Its folder gains a thousand files a day, for ever.  */
     @Test
     void aClickShardNeverListsAllItsFiles() {
         noClasses()
                 .that()
                 .resideInAnyPackage("..core.clicks..", "..storage.ids..", "..storage.verdicts..", "..storage.archive..")
-                .and()
-                .doNotHaveSimpleName("SoundCopies")
                 .should()
                 .callMethod(FileStore.class, "list")
                 .check(PRODUCT);

@@ -3,12 +3,11 @@ package clickledger.bench.rig;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalPorts;
+import clickledger.cluster.machine.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -105,13 +104,9 @@ final class ScratchCluster implements AutoCloseable {
     }
 
     static void delete(Path directory) {
-        if (!Files.exists(directory)) {
-            return;
-        }
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
+        try {
+            new LocalDisk(directory.toAbsolutePath().resolveSibling(""))
+                    .delete(directory.getFileName().toString());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

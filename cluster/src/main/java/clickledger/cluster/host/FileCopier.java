@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -66,10 +67,11 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     }
 
     /** Whether copying a checkpoint would make these files needless. */
-    CompletableFuture<Boolean> hasCheckpointWithout(List<FileRef> lost, long minIndex) {
+    CompletableFuture<Boolean> hasCheckpointWithout(List<FileRef> lostFiles, long minIndex) {
+        Set<FileRef> lost = Set.copyOf(lostFiles);
         return newestCheckpoint(minIndex, _ -> true).thenCompose(newest -> {
             if (newest.isEmpty()
-                    || !Collections.disjoint(newest.get().checkpoint().files(), lost)) {
+                    || !Collections.disjoint(lost, newest.get().checkpoint().files())) {
                 return CompletableFuture.completedFuture(false);
             }
             Offer offer = newest.get();
@@ -80,7 +82,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
                 without = without.thenCompose(soFar -> soFar
                         // A part that nobody can give may name any of them.
                         ? namedBy(part, offer.node())
-                                .thenApply(named -> named.filter(files -> Collections.disjoint(files, lost))
+                                .thenApply(named -> named.filter(files -> Collections.disjoint(lost, files))
                                         .isPresent())
                         : CompletableFuture.completedFuture(false));
             }
@@ -114,7 +116,13 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     private CompletableFuture<Boolean> tryCopy(int node, FileRef file) {
         ColdProgress cold = new ColdProgress(services.machine().data(), shard);
         return copy(node, file)
-                .thenCompose(_ -> services.loop().blocking(() -> cold.noteArrival(file)))
+                .thenCompose(_ -> services.loop().blocking(() -> {
+                    if (ArchiveNames.segmentOf(file.name()).isPresent()) {
+                        // A checkpoint names it, so it is listed.
+                        store.keepForEver(file.name());
+                    }
+                    return cold.noteArrival(file);
+                }))
                 .thenApply(_ -> true)
                 .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal
                         ? CompletableFuture.completedFuture(false)

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -52,6 +51,9 @@ final class Recovery {
     /** A part is a day of the archive, and no click or verdict reads further back than this. */
     private static final int RECENT_PARTS = 64;
 
+    /** The fate of old days' files decides nothing more once so many are lost, and the scrubber finds each again. */
+    private static final int MAX_LOST_OLD_FILES = 10_000;
+
     private final HostServices services;
     private final NodeLoop loop;
     private final ShardId shard;
@@ -63,6 +65,9 @@ final class Recovery {
 
     /** The files that an unfinished copy need not read or fetch again. */
     private final Map<String, FileRef> copied = new HashMap<>();
+
+    /** The old parts whose files were all found or fetched. They stand for those, which are not in the two maps above. */
+    private final Map<String, FileRef> wholeParts = new HashMap<>();
 
     private long distrustedUntilMs;
 
@@ -91,6 +96,7 @@ final class Recovery {
                 .thenApply(_ -> {
                     present.clear();
                     copied.clear();
+                    wholeParts.clear();
                     return attempt.installed
                             ? Outcome.COPIED
                             : attempt.ownIsBroken ? Outcome.LACKS_FILES : Outcome.WHOLE;
@@ -109,6 +115,9 @@ final class Recovery {
         });
     }
 
+    /** What became of the files of one list, but for those that were skipped. */
+    private record Secured(List<FileRef> here, List<FileRef> lost) {}
+
     private final class Attempt {
         private final RaftMember member;
         private final Replica.Factory factory;
@@ -123,6 +132,9 @@ final class Recovery {
         private boolean ownIsBroken;
 
         private boolean installed;
+
+        /** Whether the walk is at the files of a part that is older than {@link #RECENT_PARTS}. */
+        private boolean walksOldPart;
 
         /** Old parts of its own checkpoint. They and their files are left to the scrubber, so that age costs a start nothing. */
         private Set<FileRef> skipped = Set.of();
@@ -143,7 +155,7 @@ final class Recovery {
             if (own != null) {
                 member.restore(own.base());
             }
-            skipped = own == null || !suspects.isEmpty() ? Set.of() : oldParts(own);
+            skipped = own == null || !suspects.isEmpty() ? Set.of() : oldParts(own.files());
             return repairFiles(own)
                     .thenCompose(_ -> needsCopy(own == null ? -1 : own.index()))
                     .thenCompose(needed -> needed ? copyCheckpoint(1) : dropDamagedCheckpoint());
@@ -152,7 +164,7 @@ final class Recovery {
         /** It keeps the files that the other checkpoint names too, without reading them. */
         CompletableFuture<Done> replace(Trust.Level trust) {
             StoredCheckpoint own = folder.checkpoint();
-            skipped = own == null ? Set.of() : oldParts(own);
+            skipped = own == null ? Set.of() : oldParts(own.files());
             return walk(
                             own == null ? List.of() : own.files(),
                             file -> !suspects.contains(file.name()) && !CheckpointPart.isPart(file),
@@ -217,8 +229,9 @@ final class Recovery {
             present.clear();
             Set<String> doubted = new HashSet<>(suspects);
             boolean readAll = !doubted.isEmpty() && loop.elapsedMs() < distrustedUntilMs;
+            // Reading years through would keep the replica out for weeks.
             Predicate<FileRef> trusted = file -> !doubted.remove(file.name())
-                    && !readAll
+                    && (!readAll || walksOldPart)
                     && !CheckpointPart.isPart(file)
                     && !folder.disk().isUnvouched(folder.pathOf(file.name()));
             Function<FileRef, CompletableFuture<Boolean>> fetch = file -> {
@@ -227,6 +240,7 @@ final class Recovery {
                 return loop.blocking(() -> unlinkIfForeign(file)).thenCompose(_ -> copier.copyFromAny(file, 0));
             };
             List<FileRef> files = own == null ? List.of() : own.files();
+            files.forEach(file -> wholeParts.remove(file.name()));
             return walk(files, trusted, fetch)
                     .thenCompose(_ -> {
                         if (skipped.isEmpty() || loop.elapsedMs() >= distrustedUntilMs) {
@@ -343,35 +357,71 @@ final class Recovery {
         private CompletableFuture<Done> walk(
                 List<FileRef> files, Predicate<FileRef> trusted, Function<FileRef, CompletableFuture<Boolean>> fetch) {
             lost.clear();
-            Deque<Callable<List<FileRef>>> lists = new ArrayDeque<>(List.of(() -> files));
-            Consumer<FileRef> found = file -> {
-                present.put(file.name(), file);
-                if (CheckpointPart.isPart(file)) {
-                    lists.add(() -> CheckpointPart.namedBy(store, file));
-                }
-            };
-            return Steps.drain(
-                    lists,
-                    list -> loop.blocking(() -> list.call().stream()
-                                    .filter(file -> !skipped.contains(file) || !folder.hasSizeOf(file))
-                                    .collect(Collectors.partitioningBy(
-                                            file -> trusted.test(file) && folder.hasSizeOf(file))))
-                            .thenCompose(sure -> {
-                                sure.getOrDefault(true, List.of()).forEach(found);
-                                return Steps.drain(new ArrayDeque<>(sure.getOrDefault(false, List.of())), file -> {
+            walksOldPart = false;
+            Set<FileRef> old = oldParts(files);
+            return secure(() -> files, trusted, fetch).thenCompose(top -> {
+                lost.addAll(top.lost());
+                Deque<FileRef> parts = new ArrayDeque<>(
+                        top.here().stream().filter(CheckpointPart::isPart).toList());
+                return Steps.drain(parts, part -> {
+                    walksOldPart = old.contains(part);
+                    return secure(() -> CheckpointPart.namedBy(store, part), trusted, fetch)
+                            .thenAccept(named -> {
+                                if (walksOldPart) {
+                                    summarize(part, named);
+                                } else {
+                                    lost.addAll(named.lost());
+                                }
+                            });
+                });
+            });
+        }
+
+        private CompletableFuture<Secured> secure(
+                Callable<List<FileRef>> files,
+                Predicate<FileRef> trusted,
+                Function<FileRef, CompletableFuture<Boolean>> fetch) {
+            return loop.blocking(() -> files.call().stream()
+                            .filter(file -> !isSkipped(file) || !folder.hasSizeOf(file))
+                            .collect(Collectors.partitioningBy(file -> trusted.test(file) && folder.hasSizeOf(file))))
+                    .thenCompose(sure -> {
+                        Secured outcome =
+                                new Secured(new ArrayList<>(sure.getOrDefault(true, List.of())), new ArrayList<>());
+                        return Steps.drain(new ArrayDeque<>(sure.getOrDefault(false, List.of())), file -> {
                                     present.remove(file.name());
+                                    wholeParts.remove(file.name());
                                     return check.isIntact(file)
                                             .thenCompose(intact -> intact
                                                     ? CompletableFuture.completedFuture(true)
                                                     : fetch.apply(file))
-                                            .thenAccept(have ->
-                                                    (have ? found : (Consumer<FileRef>) lost::add).accept(file));
+                                            .thenAccept(have -> (have ? outcome.here() : outcome.lost()).add(file));
+                                })
+                                .thenApply(_ -> {
+                                    outcome.here().forEach(file -> present.put(file.name(), file));
+                                    return outcome;
                                 });
-                            }));
+                    });
         }
 
-        private static Set<FileRef> oldParts(StoredCheckpoint own) {
-            return own.files().reversed().stream()
+        private boolean isSkipped(FileRef file) {
+            return skipped.contains(file) || file.equals(wholeParts.get(file.name()));
+        }
+
+        /** Keeps one line for an old day, so that neither memory nor a further round grows with the files of years. */
+        private void summarize(FileRef part, Secured named) {
+            for (FileRef file : named.here()) {
+                present.remove(file.name());
+                copied.remove(file.name());
+            }
+            if (named.lost().isEmpty()) {
+                wholeParts.put(part.name(), part);
+            } else if (lost.size() < MAX_LOST_OLD_FILES) {
+                lost.addAll(named.lost());
+            }
+        }
+
+        private static Set<FileRef> oldParts(List<FileRef> files) {
+            return files.reversed().stream()
                     .filter(CheckpointPart::isPart)
                     .skip(RECENT_PARTS)
                     .collect(Collectors.toSet());

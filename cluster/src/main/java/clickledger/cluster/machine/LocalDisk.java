@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import clickledger.storage.disk.ColdFolder;
 import clickledger.storage.disk.DirectFile;
-import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,6 +13,8 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -214,15 +214,7 @@ public final class LocalDisk implements Disk {
     @Override
     public void delete(String path) throws IOException {
         Path doomed = resolve(path);
-        if (Files.isDirectory(doomed, NOFOLLOW_LINKS)) {
-            try (Stream<Path> tree = Files.walk(doomed)) {
-                for (Path inner : tree.skip(1).toList().reversed()) {
-                    Files.deleteIfExists(inner);
-                }
-            } catch (UncheckedIOException e) {
-                throw e.getCause();
-            }
-        }
+        empty(doomed);
         if (Files.deleteIfExists(doomed)) {
             Durable.syncDirectory(folderOf(doomed));
         }
@@ -230,7 +222,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public Store openStore(String folder) {
-        return new FolderStore(new DiskFileStore(resolve(folder)));
+        return FolderStore.open(resolve(folder));
     }
 
     @Override
@@ -255,6 +247,20 @@ public final class LocalDisk implements Disk {
             boolean damage =
                     e.getClass() == IOException.class || DAMAGE.matcher(message).find();
             throw damage ? new UnreadableException(describe(path), message) : e;
+        }
+    }
+
+    /** It holds one name at a time, since a folder may have millions. */
+    private static void empty(Path folder) throws IOException {
+        if (Files.isDirectory(folder, NOFOLLOW_LINKS)) {
+            try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
+                for (Path entry : entries) {
+                    empty(entry);
+                    Files.deleteIfExists(entry);
+                }
+            } catch (DirectoryIteratorException e) {
+                throw e.getCause();
+            }
         }
     }
 
@@ -326,53 +332,6 @@ public final class LocalDisk implements Disk {
                     idleBuffers.add(buffer);
                 }
             }
-        }
-    }
-
-    private record FolderStore(DiskFileStore files) implements Store {
-        @Override
-        public Sink create(String name) {
-            return files.create(name);
-        }
-
-        @Override
-        public Sink createUncached(String name) {
-            return files.createUncached(name);
-        }
-
-        @Override
-        public void read(String name, long position, byte[] into, int offset, int length) {
-            files.read(name, position, into, offset, length);
-        }
-
-        @Override
-        public List<String> list() {
-            return files.list();
-        }
-
-        @Override
-        public List<String> list(Predicate<String> wanted) {
-            return files.list(wanted);
-        }
-
-        @Override
-        public List<String> listWorkingFiles(String prefix) {
-            return files.listWorkingFiles(prefix);
-        }
-
-        @Override
-        public void delete(String name) {
-            files.delete(name);
-        }
-
-        @Override
-        public void forget(String name) {
-            files.forget(name);
-        }
-
-        @Override
-        public void close() {
-            files.close();
         }
     }
 }

@@ -62,7 +62,7 @@ public final class ClickShard implements Replica {
         @Override
         public Checkpoint restore(ClusterSpec spec, FileStore files, Checkpoint checkpoint, List<FileRef> lost) {
             SavedShard saved = SavedShard.decode(checkpoint.state());
-            SoundCopies sound = new SoundCopies(files, archive, saved.archive(), lost);
+            SoundCopies sound = new SoundCopies(files, archive, spec.calendar(), saved.archive(), lost);
             ids.restore(spec, files, sound, Objects.requireNonNull(saved.ids()), lost);
             try (VerdictStore.Rebuild rebuild =
                     verdicts.rebuild(spec, files, Objects.requireNonNull(saved.verdicts()), lost)) {

@@ -1,6 +1,5 @@
 package clickledger.core.clicks;
 
-import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.SoundCopies;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.SegmentReplay;
@@ -48,11 +47,9 @@ final class HistoryReplay implements SegmentReplay.Listener {
             FileStore files,
             SoundCopies archive,
             long endPosition) {
-        List<ArchivedSegment> listed = archive.listed();
+
         long fromMs = rebuild.oldestMs() - LEAD_IN_MS;
-        byte[] start = listed.reversed().stream()
-                .filter(segment -> segment.lastStampMs() < fromMs)
-                .findFirst()
+        byte[] start = archive.lastBefore(fromMs)
                 .map(before -> indexes.stateBefore(before.number() + 1, before.endPosition()))
                 .orElse(null);
         try (ScratchStore scratch = new ScratchStore(files);

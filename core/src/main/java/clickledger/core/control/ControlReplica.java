@@ -10,6 +10,7 @@ import clickledger.core.replica.Concern;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.ControlContext.Entry;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -159,25 +160,34 @@ public final class ControlReplica implements Replica {
         }
     }
 
+    private CompletableFuture<Checkpoint> capture(long index) {
+        List<String> names = List.copyOf(concerns.keySet());
+        return Futures.each(names, name -> concern(name).save()).thenApply(saved -> {
+            SortedMap<String, byte[]> states = new TreeMap<>();
+            for (int i = 0; i < names.size(); i++) {
+                states.put(names.get(i), saved.get(i).state());
+            }
+            return new Checkpoint(
+                    index,
+                    Wire.encode(new Saved(states)),
+                    saved.stream().flatMap(each -> each.files().stream()).toList());
+        });
+    }
+
     private void checkpoint() {
         if (saving || savedIndex == appliedIndex) {
             return;
         }
         saving = true;
-        SortedMap<String, byte[]> states = new TreeMap<>();
-        concerns.forEach((name, concern) -> states.put(name, concern.state()));
         long index = appliedIndex;
-        context.loop()
-                .whenDone(
-                        context.save(new Checkpoint(index, Wire.encode(new Saved(states)), List.of())),
-                        (_, failure) -> {
-                            saving = false;
-                            savedIndex = failure == null ? index : savedIndex;
-                            if (askedIndex > index) {
-                                checkpoint();
-                            } else if (appliedIndex > savedIndex) {
-                                planCheckpoint();
-                            }
-                        });
+        context.loop().whenDone(capture(index).thenCompose(context::save), (_, failure) -> {
+            saving = false;
+            savedIndex = failure == null ? index : savedIndex;
+            if (askedIndex > index) {
+                checkpoint();
+            } else if (appliedIndex > savedIndex) {
+                planCheckpoint();
+            }
+        });
     }
 }

@@ -2,7 +2,6 @@ package clickledger.core.io;
 
 import java.io.OutputStream;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -65,15 +64,20 @@ public interface FileStore {
     /** The names of the finished files, sorted. An old click shard has millions. */
     List<String> list();
 
-    /** Those that pass a test, which takes no memory for the others. It still reads the whole folder. */
-    default List<String> list(Predicate<String> wanted) {
-        return list().stream().filter(wanted).toList();
+    default boolean exists(String name) {
+        return list().contains(name);
     }
 
-    /** Those that start so, and are not the archive's. It reads nothing, so the loop may call it. */
+    /**
+     * Those that start so, for their owner to delete the needless ones. It may leave out what is {@link #keepForEver kept
+     * for ever}, and so costs the same at any age. After a power cut it may miss a file.
+     */
     default List<String> listWorkingFiles(String prefix) {
-        return list(name -> name.startsWith(prefix) && !name.endsWith(ARCHIVE_SUFFIX));
+        return list().stream().filter(name -> name.startsWith(prefix)).toList();
     }
+
+    /** Says that a file need no longer be among the {@link #listWorkingFiles working files}. */
+    default void keepForEver(String name) {}
 
     void delete(String name);
 }

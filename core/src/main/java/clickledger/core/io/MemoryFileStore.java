@@ -52,6 +52,11 @@ public final class MemoryFileStore implements FileStore {
     }
 
     @Override
+    public boolean exists(String name) {
+        return files.containsKey(name);
+    }
+
+    @Override
     public List<String> list() {
         return List.copyOf(files.keySet());
     }

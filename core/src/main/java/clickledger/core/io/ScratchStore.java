@@ -44,6 +44,11 @@ public final class ScratchStore implements FileStore, AutoCloseable {
     }
 
     @Override
+    public boolean exists(String name) {
+        return written.contains(name) || store.exists(name);
+    }
+
+    @Override
     public List<String> list() {
         return written.stream().sorted().toList();
     }

@@ -1,5 +1,7 @@
 package clickledger.core.replica;
 
+import clickledger.core.io.FileRef;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,14 @@ public interface Concern {
 
     /** All that its entries have built, for a checkpoint. */
     byte[] state();
+
+    /** What a checkpoint holds of one concern. */
+    record Saved(byte[] state, List<FileRef> files) {}
+
+    /** Its {@link #state} as it is at the call, for a concern that keeps a part of it in files. One call at a time. */
+    default CompletableFuture<Saved> save() {
+        return CompletableFuture.completedFuture(new Saved(state(), List.of()));
+    }
 
     /** Answers a request, or returns null if it is not one of its own. */
     @Nullable

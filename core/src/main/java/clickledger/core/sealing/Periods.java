@@ -1,7 +1,6 @@
 package clickledger.core.sealing;
 
 import clickledger.core.backup.GapKeeper;
-import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
 import clickledger.core.mending.Judged;
 import clickledger.core.model.BillingCalendar;
@@ -14,9 +13,11 @@ import clickledger.core.replica.Request;
 import clickledger.core.sealing.PeriodStatus.State;
 import clickledger.core.time.ClusterClock;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +25,11 @@ import org.jspecify.annotations.Nullable;
  * leader simply starts on the first unsealed period from the top.
  */
 public final class Periods implements Concern {
-    @Format("periods.checkpoint")
-    private record Saved(List<Seal> seals) {}
-
     private final ControlContext control;
     private final ClusterSpec spec;
     private final ClusterClock clock;
     private final GapKeeper gaps;
-    private final List<Seal> seals = new ArrayList<>();
+    private SealChain chain;
     private @Nullable Sealer sealer;
 
     /** No period starts to seal while a restore's gap is not accepted. */
@@ -40,16 +38,14 @@ public final class Periods implements Concern {
         this.control = control;
         this.spec = control.replica().spec();
         this.clock = clock;
-        if (saved != null) {
-            seals.addAll(Wire.decode(saved, Saved.class).seals());
-        }
+        chain = saved == null ? SealChain.EMPTY : Wire.decode(saved, SealChain.class);
     }
 
     @Override
     public Object apply(Object entry) {
         Seal seal = (Seal) entry;
         if (seal.period() == firstUnsealed()) {
-            seals.add(seal);
+            chain = chain.plus(seal);
             if (sealer != null) {
                 leadershipChanged(true);
             }
@@ -59,15 +55,31 @@ public final class Periods implements Concern {
 
     @Override
     public byte[] state() {
-        return Wire.encode(new Saved(seals));
+        return Wire.encode(chain);
+    }
+
+    @Override
+    public CompletableFuture<Saved> save() {
+        SealChain captured = chain;
+        if (!captured.isDueForFiling()) {
+            return CompletableFuture.completedFuture(new Saved(state(), captured.files()));
+        }
+        return control.replica()
+                .loop()
+                .background(() -> captured.filed(control.replica().files()))
+                .thenApply(filed -> {
+                    chain = filed.followedBy(chain);
+                    return new Saved(Wire.encode(filed), filed.files());
+                });
     }
 
     @Override
     public @Nullable CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
-            case GetPeriod(int period) -> control.read(() -> status(period));
-            case Judged.Get get -> control.read(() -> judged(get));
-            case ListPeriods list -> control.read(() -> page(list));
+            case GetPeriod(int period) -> control.replica().readBarrier().thenCompose(_ -> status(period));
+            case Judged.Get get -> control.replica().readBarrier().thenCompose(_ -> judged(get));
+            case GetNextSeal _ -> control.read(() -> unsealed(firstUnsealed()));
+            case ListPeriods list -> control.replica().readBarrier().thenCompose(_ -> page(list));
             case GetNumbering get -> control.read(() -> numbering(get));
             case GetFirstOwnPeriod _ -> control.read(this::firstOwnPeriod);
             default -> null;
@@ -79,28 +91,46 @@ public final class Periods implements Concern {
         if (sealer != null) {
             sealer.stop();
         }
-        sealer = leading
-                ? new Sealer(control, clock, gaps, firstUnsealed(), seals.isEmpty() ? null : seals.getLast())
-                : null;
+        sealer = leading ? new Sealer(control, clock, gaps, firstUnsealed(), chain.last()) : null;
         if (sealer != null) {
             sealer.start();
         }
     }
 
-    private ListPeriods.Page page(ListPeriods request) {
+    private CompletableFuture<ListPeriods.Page> page(ListPeriods request) {
         int today = today();
-        List<PeriodStatus> page = new ArrayList<>();
-        int period = Math.max(request.fromPeriod(), spec.firstPeriod());
-        for (; period <= today && page.size() < request.limit(); period++) {
-            page.add(status(period));
-        }
-        return new ListPeriods.Page(page, period <= today ? period : null);
+        int from = Math.max(request.fromPeriod(), spec.firstPeriod());
+        int end = (int) Math.min(today + 1, (long) from + request.limit());
+        List<PeriodStatus> open = IntStream.range(Math.max(from, firstUnsealed()), end)
+                .mapToObj(this::unsealed)
+                .toList();
+        return readSeals(from, end)
+                .thenApply(closed -> new ListPeriods.Page(
+                        Stream.concat(closed.stream().map(Periods::statusOf), open.stream())
+                                .toList(),
+                        end <= today ? end : null));
     }
 
-    private PeriodStatus status(int period) {
-        if (period >= spec.firstPeriod() && period < firstUnsealed()) {
-            return new PeriodStatus(period, State.SEALED, List.of(), seals.get(period - spec.firstPeriod()));
-        }
+    private CompletableFuture<PeriodStatus> status(int period) {
+        return period >= spec.firstPeriod() && period < firstUnsealed()
+                ? readSeals(period, period + 1).thenApply(found -> statusOf(found.getFirst()))
+                : CompletableFuture.completedFuture(unsealed(period));
+    }
+
+    /** Old seals are read off the loop. */
+    private CompletableFuture<List<Seal>> readSeals(int fromPeriod, int endPeriod) {
+        SealChain now = chain;
+        Supplier<List<Seal>> read = () -> now.between(control.replica().files(), fromPeriod, endPeriod);
+        return now.isFiled(fromPeriod)
+                ? control.replica().loop().query(read::get)
+                : CompletableFuture.completedFuture(read.get());
+    }
+
+    private static PeriodStatus statusOf(Seal seal) {
+        return new PeriodStatus(seal.period(), State.SEALED, List.of(), seal);
+    }
+
+    private PeriodStatus unsealed(int period) {
         if (period < spec.firstPeriod() || period > today()) {
             throw new Refusal(
                     Refusal.Code.NOT_FOUND,
@@ -118,27 +148,22 @@ public final class Periods implements Concern {
     }
 
     private GetFirstOwnPeriod.Found firstOwnPeriod() {
-        long restored = seals.stream()
-                .takeWhile(seal -> !seal.clusterId().equals(spec.clusterId()))
-                .count();
-        return new GetFirstOwnPeriod.Found(spec.firstPeriod() + (int) restored);
+        return new GetFirstOwnPeriod.Found(spec.firstPeriod() + chain.inheritedBy(spec.clusterId()));
     }
 
     private GetNumbering.Found numbering(GetNumbering request) {
         return new GetNumbering.Found(request.periods().stream()
-                .map(period -> seals.get(period - spec.firstPeriod()))
-                .map(seal -> new GetNumbering.Numbering(
-                        ClusterSpec.seriesOf(seal.clusterId()),
-                        seal.ledgers().get(request.ledgerShard()).firstInvoiceNumber()))
+                .map(period -> chain.numbering(period, request.ledgerShard()))
                 .toList());
     }
 
-    private Judged.Sealed judged(Judged.Get request) {
+    private CompletableFuture<Judged.Sealed> judged(Judged.Get request) {
         if (request.period() >= firstUnsealed()) {
             throw new Refusal(Refusal.Code.CONFLICT, BillingCalendar.name(request.period()) + " is not sealed yet");
         }
-        Seal seal = seals.get(request.period() - spec.firstPeriod());
-        return new Judged.Sealed(seal.archives().get(request.shard().index()).judged());
+        return readSeals(request.period(), request.period() + 1)
+                .thenApply(found -> new Judged.Sealed(
+                        found.getFirst().archives().get(request.shard().index()).judged()));
     }
 
     private int today() {
@@ -146,6 +171,7 @@ public final class Periods implements Concern {
     }
 
     private int firstUnsealed() {
-        return spec.firstPeriod() + seals.size();
+        Seal last = chain.last();
+        return last == null ? spec.firstPeriod() : last.period() + 1;
     }
 }

@@ -3,8 +3,8 @@ package clickledger.server.billing;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
+import clickledger.core.sealing.GetNextSeal;
 import clickledger.core.sealing.GetPeriod;
-import clickledger.core.sealing.ListPeriods;
 import clickledger.core.sealing.PeriodStatus;
 import clickledger.core.sealing.Seal;
 import clickledger.server.http.NodeServices;
@@ -12,20 +12,16 @@ import clickledger.server.http.Problem;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** What this node has learned of seals. A seal never changes, so the control shard is asked for each only once. */
 public final class SealCache {
     private static final int MAX_KEPT = 400;
-    private static final int PERIODS_PER_PAGE = 100;
 
     private final NodeServices node;
     private final Map<Integer, Seal> kept = new ConcurrentHashMap<>();
-    private final AtomicInteger sealedBefore;
 
     public SealCache(NodeServices node) {
         this.node = node;
-        sealedBefore = new AtomicInteger(node.spec().firstPeriod());
     }
 
     /** Fails with 409 until the period is sealed, and with 404 if it is before the first. */
@@ -54,20 +50,7 @@ public final class SealCache {
 
     /** The period that seals next. Today's is never sealed, so there is one. */
     public CompletableFuture<PeriodStatus> oldestUnsealed(long timeoutMs) {
-        return node.shards()
-                .callLeader(ShardId.CONTROL, new ListPeriods(sealedBefore.get(), PERIODS_PER_PAGE), timeoutMs)
-                .thenCompose(page -> {
-                    for (PeriodStatus status : page.periods()) {
-                        if (status.seal() == null) {
-                            return CompletableFuture.completedFuture(status);
-                        }
-                        sealedBefore.accumulateAndGet(status.period() + 1, Math::max);
-                    }
-                    if (page.nextPeriod() == null) {
-                        throw Problem.unavailable("the control shard's clock is behind its last seal");
-                    }
-                    return oldestUnsealed(timeoutMs);
-                });
+        return node.shards().callLeader(ShardId.CONTROL, new GetNextSeal(), timeoutMs);
     }
 
     private static Problem notSealed(int period) {

@@ -21,8 +21,8 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
+import clickledger.core.sealing.GetNextSeal;
 import clickledger.core.sealing.GetPeriod;
-import clickledger.core.sealing.ListPeriods;
 import clickledger.core.sealing.PeriodStatus;
 import clickledger.core.sealing.Reconciliation;
 import clickledger.core.sealing.Seal;
@@ -299,7 +299,7 @@ class ReadsTest {
 
         cluster.nodes = List.of(FakeCluster.node(1, State.READY, false), FakeCluster.node(2, State.READY, true));
         PeriodStatus open = new PeriodStatus(DAY, PeriodStatus.State.OPEN, List.of("its cut"), null);
-        cluster.on(ListPeriods.class, (_, _) -> new ListPeriods.Page(List.of(open), null));
+        cluster.on(GetNextSeal.class, (_, _) -> open);
         cluster.on(GetClusterTime.class, (_, _) -> new GetClusterTime.Now(NOW_MS));
         cluster.on(
                 CountReads.ReadStatus.class,

@@ -14,13 +14,12 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,7 +42,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     private final Path directory;
     private final LoadingCache<String, FileChannel> open;
 
-    private final NavigableSet<String> workingFiles = new ConcurrentSkipListSet<>();
+    private final Path drafts;
 
     /** Tells a reader that lost a race with {@link #delete} from one whose file went missing. */
     private final Cache<String, Boolean> justDeleted =
@@ -51,7 +50,13 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     /** Creates the folder if need be, and discards files that an earlier process left unfinished. */
     public DiskFileStore(Path directory) {
+        this(directory, directory);
+    }
+
+    /** With the unfinished files in a folder of their own on the same disk, the other is not read. */
+    public DiskFileStore(Path directory, Path drafts) {
         this.directory = directory;
+        this.drafts = drafts;
         open = Caffeine.newBuilder()
                 .maximumSize(Descriptors.FOR_A_REPLICAS_FILES)
                 .expireAfterAccess(IDLE_FILE_CLOSES)
@@ -61,12 +66,9 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
                 .build(this::openChannel);
         try {
             Durable.createDirectories(directory);
-            for (String name : names(name -> !name.endsWith(ARCHIVE_SUFFIX))) {
-                if (DRAFT.matcher(name).matches()) {
-                    Files.deleteIfExists(directory.resolve(name));
-                } else if (!name.endsWith(DRAFT_SUFFIX)) {
-                    workingFiles.add(name);
-                }
+            Durable.createDirectories(drafts);
+            for (String name : names(drafts, DiskFileStore::isDraft)) {
+                Files.deleteIfExists(drafts.resolve(name));
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open " + directory, e);
@@ -89,11 +91,9 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     private Sink create(String name, DraftFile.Opener opener) {
         try {
-            return new DiskSink(opener, draftOf(path(name)), path(name), () -> {
+            return new DiskSink(opener, draftOf(drafts.resolve(path(name).getFileName())), path(name), () -> {
                 justDeleted.invalidate(name);
-                if (!name.endsWith(ARCHIVE_SUFFIX)) {
-                    workingFiles.add(name);
-                }
+
                 forget(name);
             });
         } catch (IOException e) {
@@ -129,20 +129,23 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     @Override
     public List<String> list() {
-        return list(_ -> true);
+        return names(directory, DiskFileStore::isFinished);
     }
 
     @Override
-    public List<String> list(Predicate<String> wanted) {
-        return names(name -> !name.endsWith(DRAFT_SUFFIX) && wanted.test(name));
+    public boolean exists(String name) {
+        return Files.exists(path(name), LinkOption.NOFOLLOW_LINKS);
     }
 
-    @Override
-    public List<String> listWorkingFiles(String prefix) {
-        return List.copyOf(workingFiles.subSet(prefix, prefix + Character.MAX_VALUE));
+    static boolean isDraft(String name) {
+        return DRAFT.matcher(name).matches();
     }
 
-    private List<String> names(Predicate<String> wanted) {
+    static boolean isFinished(String name) {
+        return !name.startsWith(".") && !name.endsWith(DRAFT_SUFFIX);
+    }
+
+    private static List<String> names(Path directory, Predicate<String> wanted) {
         try (Stream<Path> files = Files.list(directory)) {
             return files.map(file -> file.getFileName().toString())
                     .filter(wanted)
@@ -161,7 +164,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
                 Files.deleteIfExists(directory.resolve(Files.readSymbolicLink(path(name))));
             }
             Files.deleteIfExists(path(name));
-            workingFiles.remove(name);
+
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + path(name), e);
         }

@@ -183,7 +183,9 @@ final class Segments {
                 store.delete(mended);
             }
             if (savedMends > 0) {
-                store.listWorkingFiles(Formats.locatorName(number)).forEach(store::delete);
+                if (store.exists(Formats.locatorName(number))) {
+                    store.delete(Formats.locatorName(number));
+                }
             }
         }
 

@@ -11,7 +11,6 @@ import clickledger.core.replica.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,23 +90,6 @@ class DiskFileStoreTest {
         try (FileStore.Sink sink = store.create("file")) {
             sink.write(content);
             return sink.finish();
-        }
-    }
-
-    @Test
-    void knowsItsWorkingFilesWithoutReadingTheFolder(@TempDir Path parent) throws IOException {
-        Path files = Files.createDirectory(parent.resolve("files"));
-        for (String name : List.of("run-1", "run-2", "run-3.parquet", "spill-1")) {
-            Files.createFile(files.resolve(name));
-        }
-        try (DiskFileStore opened = new DiskFileStore(files)) {
-            try (FileStore.Sink finished = opened.create("run-4")) {
-                finished.finish();
-            }
-            opened.create("run-5").close();
-            opened.delete("run-1");
-            Files.move(files, parent.resolve("out of reach"));
-            assertThat(opened.listWorkingFiles("run-")).containsExactly("run-2", "run-4");
         }
     }
 }

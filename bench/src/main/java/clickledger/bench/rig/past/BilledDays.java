@@ -4,7 +4,6 @@ import clickledger.core.control.ControlReplica;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
@@ -44,7 +43,7 @@ final class BilledDays {
     /** {@code cold} are the ledger's files of the days that are past retention. */
     record Result(Checkpoint ledger, Checkpoint control, List<FileRef> cold) {}
 
-    BilledDays(Past past, FileStore files) {
+    BilledDays(Past past, FileStore files, FileStore controlFiles) {
         this.past = past;
         spec = past.spec();
         ledger = new OfflineReplica(
@@ -53,7 +52,7 @@ final class BilledDays {
                 files,
                 LedgerReplica.factory(
                         (store, mends) -> new FullRuns(new PackedRunStore(store, mends)), LedgerLimits.DEFAULT));
-        control = new OfflineReplica(ShardId.CONTROL, spec, new MemoryFileStore(), ControlReplica::new);
+        control = new OfflineReplica(ShardId.CONTROL, spec, controlFiles, ControlReplica::new);
     }
 
     Result write(int coldDays) {
@@ -75,8 +74,8 @@ final class BilledDays {
     }
 
     private DeltaBatch batch(int day, int run) {
-        long first = past.firstSegment(day) + (long) past.segmentsPerDay() * run / RUNS_PER_DAY;
-        long end = past.firstSegment(day) + (long) past.segmentsPerDay() * (run + 1) / RUNS_PER_DAY;
+        long first = past.firstSegment(day) + past.segmentsOn(day) * run / RUNS_PER_DAY;
+        long end = past.firstSegment(day) + past.segmentsOn(day) * (run + 1) / RUNS_PER_DAY;
         ByteWriter rows = new ByteWriter(1024);
         for (long segment = first; segment < end; segment++) {
             for (Attempt click : past.clicks(segment)) {

@@ -96,7 +96,11 @@ public final class Fabricator {
 
     private void bill() throws IOException {
         Path hot = Files.createDirectories(seeding.filesFolder(LEDGER));
-        BilledDays.Result billed = new BilledDays(past, new PlainFolder(hot)).write(coldDays);
+        BilledDays.Result billed = new BilledDays(
+                        past,
+                        new PlainFolder(hot),
+                        new PlainFolder(Files.createDirectories(seeding.filesFolder(ShardId.CONTROL))))
+                .write(coldDays);
         Checkpoint ledger = billed.ledger();
         Path cold = coldFolder(LEDGER);
         for (FileRef file : billed.cold()) {
@@ -104,7 +108,8 @@ public final class Fabricator {
             Files.createSymbolicLink(hot.resolve(file.name()), hot.relativize(moved));
         }
         seeding.install(LEDGER, ledger.state(), ledger.files());
-        seeding.install(ShardId.CONTROL, billed.control().state(), List.of());
+        seeding.install(
+                ShardId.CONTROL, billed.control().state(), billed.control().files());
     }
 
     private Path coldFolder(ShardId shard) throws IOException {

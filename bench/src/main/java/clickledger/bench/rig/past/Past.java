@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * @param realDays how many of the last days have files with their own rows. Earlier files are stand-ins: sound Parquet
  *     with the listed size and hashes, but with other rows than their manifest claims
  */
-public record Past(ClusterSpec spec, int days, int segmentsPerDay, int realDays) {
+public record Past(ClusterSpec spec, int days, int segmentsPerDay, int realDays, int segmentsPerRealDay) {
     /** What each of five shards rolls at 2.2 billion attempts a day. */
     public static final int FULL_SEGMENTS_PER_DAY = 500;
 
@@ -37,6 +37,10 @@ public record Past(ClusterSpec spec, int days, int segmentsPerDay, int realDays)
         realDays = Math.min(realDays, days);
     }
 
+    public Past(ClusterSpec spec, int days, int segmentsPerDay, int realDays) {
+        this(spec, days, segmentsPerDay, realDays, segmentsPerDay);
+    }
+
     public int period(int day) {
         return spec.firstPeriod() + day;
     }
@@ -56,12 +60,18 @@ public record Past(ClusterSpec spec, int days, int segmentsPerDay, int realDays)
 
     /** The stamp of all the segment's rows, and the event time of its clicks. */
     public long stampMs(long segment) {
-        int day = (int) (segment / segmentsPerDay);
-        return startMs(day) + (startMs(day + 1) - startMs(day)) * (segment % segmentsPerDay) / segmentsPerDay;
+        long real = segment - firstSegment(firstRealDay());
+        int day = (int) (real < 0 ? segment / segmentsPerDay : firstRealDay() + real / segmentsPerRealDay);
+        return startMs(day) + (startMs(day + 1) - startMs(day)) * (segment - firstSegment(day)) / segmentsOn(day);
     }
 
     public long firstSegment(int day) {
-        return (long) day * segmentsPerDay;
+        int earlier = Math.min(day, firstRealDay());
+        return (long) earlier * segmentsPerDay + (long) (day - earlier) * segmentsPerRealDay;
+    }
+
+    long segmentsOn(int day) {
+        return firstSegment(day + 1) - firstSegment(day);
     }
 
     /** The first is the busy advertiser's. */

@@ -44,7 +44,7 @@ final class RealDays implements ArchivedRows {
                     fill(ids);
                     keep(ids.roll());
                 }
-                List<ArchivedSegment> own = written.subList(written.size() - past.segmentsPerDay(), written.size());
+                List<ArchivedSegment> own = written.subList(written.size() - past.segmentsPerRealDay(), written.size());
                 days.add(ArchiveState.Day.write(files, past.period(day), own, List.of()));
             }
             IdCheckpoint saved = ids.checkpoint().get();

@@ -13,6 +13,9 @@ import java.util.regex.Pattern;
 
 /** Names archive files after their segment and their content, so that one name never has two contents. */
 public final class ArchiveNames {
+    /** Of the segments' files. */
+    static final List<String> PREFIXES = List.of("attempts-", "verdicts-");
+
     private static final int HASH_DIGITS = 16;
     private static final Pattern NAME = Pattern.compile("[a-z]+-click-\\d+-(\\d+)-[0-9a-f]+\\.parquet");
 

@@ -42,12 +42,18 @@ final class Days {
 
     /** A segment before {@link #endSegment}. It may read a file. */
     ArchivedSegment segment(long number) {
-        Day day = days.stream()
-                .filter(each -> number < each.endSegment())
-                .findFirst()
-                .orElseThrow();
-        List<ArchivedSegment> segments = segments(day);
+        List<ArchivedSegment> segments = segments(dayOf(number));
         return segments.get((int) (number - segments.getFirst().number()));
+    }
+
+    /** Of a segment before {@link #endSegment}. The search begins at the end, where nearly all that are asked for lie. */
+    Day dayOf(long number) {
+        List<Day> known = days;
+        int day = known.size() - 1;
+        while (day > 0 && known.get(day - 1).endSegment() > number) {
+            day--;
+        }
+        return known.get(day);
     }
 
     /** The segments of those of the given days that may overlap the range. It reads files as the stream reaches them. */
@@ -59,10 +65,14 @@ final class Days {
                 .flatMap(day -> segments(day).stream());
     }
 
-    private List<ArchivedSegment> segments(Day day) {
+    List<ArchivedSegment> segments(Day day) {
         List<ArchivedSegment> segments = cache.computeIfAbsent(day.period(), _ -> day.read(store));
         if (cache.size() > CACHED_DAYS) {
-            cache.pollFirstEntry();
+            // The day that was just read stays, since a reader of old days asks for each many times.
+            cache.keySet().stream()
+                    .filter(period -> period != day.period())
+                    .findFirst()
+                    .ifPresent(cache::remove);
         }
         return segments;
     }

@@ -52,9 +52,14 @@ final class LocalCopies implements ArchivedRows {
         this.catalog = catalog;
         this.rawSegments = rawSegments;
         long firstRecent = catalog.days().endSegment();
-        for (String name :
-                context.files().list(name -> ArchiveNames.segmentOf(name).orElse(-1) >= firstRecent)) {
-            found(ArchiveNames.segmentOf(name).orElseThrow(), name);
+        for (String prefix : ArchiveNames.PREFIXES) {
+            for (String name : context.files().listWorkingFiles(prefix)) {
+                long number = ArchiveNames.segmentOf(name).orElse(-1);
+                if (number < firstRecent) {
+                    context.files().keepForEver(name);
+                }
+                found(number, name);
+            }
         }
         for (ArchivedSegment checkpointed : catalog.recent()) {
             checkpointed.files().forEach(file -> arrivals.put(file.ref().name(), file.ref()));
@@ -67,6 +72,12 @@ final class LocalCopies implements ArchivedRows {
         long number = listed.number();
         List<String> wanted = names(listed);
         Set<String> present = loose(number);
+        if (!holdsListed(number)) {
+            // A file that was listed before a restart is no working file any more.
+            wanted.stream()
+                    .filter(name -> !present.contains(name) && context.files().exists(name))
+                    .forEach(present::add);
+        }
         List<FileRef> files = listed.files().stream().map(ArchiveFile::ref).toList();
         boolean sameBytes =
                 files.stream().allMatch(file -> file.equals(arrivals.get(file.name())) && !isBeingReplaced(file));
@@ -77,6 +88,7 @@ final class LocalCopies implements ArchivedRows {
             missing.remove(number);
             looseFiles.remove(number);
             present.stream().filter(name -> !wanted.contains(name)).forEach(context.files()::delete);
+            wanted.stream().filter(present::contains).forEach(context.files()::keepForEver);
             CompletableFuture<ArchivedSegment> waiter = awaited.remove(number);
             if (waiter != null) {
                 context.loop().execute(() -> waiter.complete(listed));

@@ -10,12 +10,11 @@ import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Selection;
 import clickledger.core.ledger.store.Sum;
 import clickledger.core.model.BillingCalendar;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Counts by minute, hour or day. It reads the range a piece at a time, and stops once the page is full. */
 public final class CountsQuery {
@@ -26,7 +25,15 @@ public final class CountsQuery {
     /** Pieces double up to this, so that a sparse advertiser's years are few of them. */
     private static final int MAX_PIECE_MINUTES = 32 * DAY_MINUTES;
 
-    private record Bar(long startMs, int firstMinute, Sum sum) {}
+    private static final class Bar {
+        final long startMs;
+        final Sum sum = new Sum();
+        int firstMinute = Integer.MAX_VALUE;
+
+        Bar(long startMs) {
+            this.startMs = startMs;
+        }
+    }
 
     private CountsQuery() {}
 
@@ -47,51 +54,60 @@ public final class CountsQuery {
                         .max()
                         .orElse(0));
 
-        List<Bar> bars = new ArrayList<>();
+        Bars found = new Bars(minute -> stepStartMs(calendar, request.step(), minute));
         for (int minutes = DAY_MINUTES;
-                from < end && bars.size() <= limit;
+                from < end && found.byStart.size() <= limit;
                 minutes = Math.min(2 * minutes, MAX_PIECE_MINUTES)) {
             int pieceEnd = Math.min(end, from + minutes);
-            addPiece(
-                    runs,
-                    selection.between(from, pieceEnd),
-                    minute -> stepStartMs(calendar, request.step(), minute),
-                    bars);
+            Selection piece = selection.between(from, pieceEnd);
+            for (Run run : runs) {
+                if (piece.mayBeIn(run.summary())) {
+                    run.sum(piece, Run.Grouping.BY_MINUTE, found::add);
+                }
+            }
             from = pieceEnd;
         }
+        List<Bar> bars = List.copyOf(found.byStart.values());
         return new Counts(
                 moment.watermarkMs(),
                 bars.stream().limit(limit).map(bar -> windowOf(view, bar)).toList(),
-                bars.size() > limit ? CURSORS.encode(bars.get(limit).firstMinute()) : null);
+                bars.size() > limit ? CURSORS.encode(bars.get(limit).firstMinute) : null);
     }
 
-    private static void addPiece(List<Run> runs, Selection piece, IntToLongFunction startMsOf, List<Bar> bars) {
-        Int2ObjectMap<Sum> byMinute = new Int2ObjectOpenHashMap<>();
-        for (Run run : runs) {
-            if (piece.mayBeIn(run.summary())) {
-                run.sum(
-                        piece,
-                        Run.Grouping.BY_MINUTE,
-                        row -> byMinute.computeIfAbsent(row.minute, _ -> new Sum())
-                                .add(row));
-            }
+    /** Sums rows into their steps as they come, since a step of a day has up to 1,440 of them in each run. */
+    private static final class Bars {
+        private final IntToLongFunction startMsOf;
+        private final SortedMap<Long, Bar> byStart = new TreeMap<>();
+        private @Nullable Bar latest;
+
+        /** The minutes that are known to belong to {@link #latest}. */
+        private int fromMinute;
+
+        private int endMinute;
+
+        Bars(IntToLongFunction startMsOf) {
+            this.startMsOf = startMsOf;
         }
-        int[] minutes = byMinute.keySet().toIntArray();
-        Arrays.sort(minutes);
-        for (int minute : minutes) {
-            long startMs = startMsOf.applyAsLong(minute);
-            if (bars.isEmpty() || bars.getLast().startMs() != startMs) {
-                bars.add(new Bar(startMs, minute, byMinute.get(minute)));
-            } else {
-                bars.getLast().sum().add(byMinute.get(minute));
+
+        void add(Row row) {
+            Bar bar = latest;
+            if (bar == null || row.minute < fromMinute || row.minute >= endMinute) {
+                long startMs = startMsOf.applyAsLong(row.minute);
+                bar = byStart.computeIfAbsent(startMs, Bar::new);
+                latest = bar;
+                int hourEnd = (row.hour + 1) * Row.HOUR_MINUTES;
+                fromMinute = row.minute;
+                endMinute = startMsOf.applyAsLong(hourEnd - 1) == startMs ? hourEnd : row.minute + 1;
+                bar.firstMinute = Math.min(bar.firstMinute, row.minute);
             }
+            bar.sum.add(row);
         }
     }
 
     private static Window windowOf(View view, Bar bar) {
-        Sum sum = bar.sum();
+        Sum sum = bar.sum;
         long watermarkMs = view.runOf(sum.publish).watermarkMs(sum.publish);
-        return new Window(bar.startMs(), sum.amounts(), sum.entries, watermarkMs, sum.reason != Reason.ON_TIME.code());
+        return new Window(bar.startMs, sum.amounts(), sum.entries, watermarkMs, sum.reason != Reason.ON_TIME.code());
     }
 
     private static long stepStartMs(BillingCalendar calendar, Step step, int minute) {

@@ -127,7 +127,9 @@ final class LedgerWriter {
             saving.add(() -> runSet.flush(positions.publishes()).thenCompose(runs -> {
                 LedgerCheckpoint state =
                         new LedgerCheckpoint(positions, chainsThen, runs, statements.save(positions.closedThrough()));
-                return context.save(new Checkpoint(index, Wire.encode(state), state.files()))
+                return context.loop()
+                        .background(() -> new Checkpoint(index, Wire.encode(state), state.files()))
+                        .thenCompose(context::save)
                         .thenRun(() -> lastCheckpointMs = context.loop().elapsedMs() - startMs)
                         .thenCompose(_ -> runSet.sweep(state.files()));
             }));
