@@ -43,7 +43,7 @@ record BackedUpFiles(Disk disk, ShardId shard) {
     }
 
     /** For the files of a checkpoint, which may never get into a snapshot. */
-    Disk.Store openToAdd(List<FileRef> listed) throws IOException {
+    FileStore openToAdd(List<FileRef> listed) throws IOException {
         mayBecomeUnneeded(listed);
         return openStore();
     }
@@ -102,16 +102,15 @@ record BackedUpFiles(Disk disk, ShardId shard) {
             List<FileRef> noted = SmallFile.readUnlessDamaged(disk, path, FORMAT, Candidates.class)
                     .map(Candidates::files)
                     .orElse(List.of());
-            try (Disk.Store store = openStore()) {
-                noted.stream().filter(file -> !kept.contains(file)).forEach(file -> store.delete(nameOf(file)));
-            }
+            FileStore store = openStore();
+            noted.stream().filter(file -> !kept.contains(file)).forEach(file -> store.delete(nameOf(file)));
             disk.delete(path);
         }
     }
 
     /** Opening it discards drafts, which a restore must not do to a backup that runs meanwhile. */
-    private Disk.Store openStore() {
-        return disk.openStore(shard.toString());
+    private FileStore openStore() {
+        return disk.openPlainStore(shard.toString());
     }
 
     private void read(FileRef file, OutputStream into) throws IOException {

@@ -1,7 +1,6 @@
 package clickledger.cluster.backup;
 
 import clickledger.cluster.host.RemoteReplica;
-import clickledger.cluster.machine.Disk;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -56,7 +55,8 @@ final class ShardBackup {
         if (wanted.isEmpty()) {
             return Optional.empty();
         }
-        try (Disk.Store store = files.openToAdd(checkpoint.files())) {
+        try {
+            FileStore store = files.openToAdd(checkpoint.files());
             // The replicas may drop any of these soon, but never what a part names.
             List<FileRef> present =
                     wanted.stream().filter(file -> get(file, store)).toList();

@@ -96,6 +96,9 @@ public interface Disk {
     /** Creates the folder if need be, and discards the files in it that were left unfinished. */
     Store openStore(String folder);
 
+    /** The same for a folder that is no replica's, and is only added to and deleted from. It keeps no account of its files. */
+    FileStore openPlainStore(String folder);
+
     long freeBytes();
 
     /** How a message names the path to an operator. */

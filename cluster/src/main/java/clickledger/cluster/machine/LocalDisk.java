@@ -4,8 +4,10 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import clickledger.core.io.FileStore;
 import clickledger.storage.disk.ColdFolder;
 import clickledger.storage.disk.DirectFile;
+import clickledger.storage.disk.DiskFileStore;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -223,6 +225,11 @@ public final class LocalDisk implements Disk {
     @Override
     public Store openStore(String folder) {
         return FolderStore.open(resolve(folder));
+    }
+
+    @Override
+    public FileStore openPlainStore(String folder) {
+        return new DiskFileStore(resolve(folder), resolve(folder).resolve(".drafts"));
     }
 
     @Override

@@ -3,12 +3,14 @@ package clickledger.cluster.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import clickledger.core.io.FileStore;
 import clickledger.testkit.DiskTrace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +115,21 @@ class LocalDiskTest {
             CRC32C crc = new CRC32C();
             new LocalDisk(root).checksum(path, 0, sizeBytes, crc);
             assertThat(crc.getValue()).as(path).isEqualTo(expected.getValue());
+        }
+    }
+
+    @Test
+    void aPlainStoreWritesNothingButItsFiles() throws IOException {
+        Path folder = Files.createDirectory(root.resolve("plain"));
+        Files.createFile(folder.resolve("old"));
+
+        try (FileStore.Sink sink = new LocalDisk(root).openPlainStore("plain").create("new")) {
+            sink.finish();
+        }
+
+        try (Stream<Path> tree = Files.walk(folder)) {
+            assertThat(tree.filter(Files::isRegularFile))
+                    .containsExactlyInAnyOrder(folder.resolve("old"), folder.resolve("new"));
         }
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.cluster.machine;
 
+import clickledger.core.io.FileStore;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -313,6 +314,11 @@ public final class SimulatedDisk implements Disk {
     @Override
     public Store openStore(String folder) {
         return new SimulatedStore(this, folder);
+    }
+
+    @Override
+    public FileStore openPlainStore(String folder) {
+        return openStore(folder);
     }
 
     @Override

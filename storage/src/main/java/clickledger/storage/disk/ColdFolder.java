@@ -30,7 +30,7 @@ public final class ColdFolder implements AutoCloseable {
 
     /** Links within {@code dataDir} are relative, so that a copy of that folder is whole by itself. */
     public ColdFolder(Path directory, Path dataDir) {
-        store = new DiskFileStore(directory);
+        store = new DiskFileStore(directory, directory.resolveSibling(directory.getFileName() + ".drafts"));
         relativeLinks = directory.startsWith(dataDir);
     }
 
@@ -70,7 +70,8 @@ public final class ColdFolder implements AutoCloseable {
             sink.finish();
         }
         Path cold = store.directory().resolve(name);
-        Path link = DiskFileStore.draftOf(hot);
+        Path drafts = Files.createDirectories(WorkingFiles.draftsOf(hot.resolveSibling("")));
+        Path link = DiskFileStore.draftOf(drafts.resolve(hot.getFileName()));
         Files.createSymbolicLink(link, relativeLinks ? hot.resolveSibling("").relativize(cold) : cold);
         if (isDue(hot)) {
             Durable.move(link, hot);

@@ -61,6 +61,20 @@ class ColdFolderTest {
         assertThat(folder.resolve("elsewhere/files/old")).isSymbolicLink().hasBinaryContent(CONTENT);
     }
 
+    /** Whatever read the folder for drafts would delete the one that is put there. */
+    @Test
+    void aCrashsDraftIsDiscardedWithoutReadingTheFolder() throws IOException {
+        Path cold = Files.createDirectory(folder.resolve("cold"));
+        Path drafts = Files.createDirectory(folder.resolve("cold.drafts"));
+        Path unseen = Files.createFile(DiskFileStore.draftOf(cold.resolve("other")));
+        Files.createFile(DiskFileStore.draftOf(drafts.resolve("other")));
+
+        move(cold);
+
+        assertThat(drafts).isEmptyDirectory();
+        assertThat(unseen).exists();
+    }
+
     @Test
     void aDamagedFileStaysWhereItIs() throws IOException {
         Files.write(hot, new byte[] {1, 2, 4});
