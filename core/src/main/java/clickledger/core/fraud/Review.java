@@ -11,6 +11,9 @@ import clickledger.core.explain.Search.Burst;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.replica.Refusal;
+import clickledger.core.clicks.ids.IdIndex;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -63,11 +66,16 @@ final class Review {
         voidsEnd = ClickLogs.positions(ends);
         voidsAt = new ArrayList<>(
                 stored.work().voidsFrom().isEmpty() ? voidsEnd : stored.work().voidsFrom());
-        long nowMs = ends.stream().mapToLong(Search.End::stampMs).max().orElseThrow();
-        filter = rule.terms().filter().within(ClickRules.windowStartMs(nowMs - Sweep.VOID_REACH_MS), Long.MAX_VALUE);
+        filter = rule.terms().filter().within(ClickRules.windowStartMs(latestMs(ends) - Sweep.VOID_REACH_MS), Long.MAX_VALUE);
     }
 
-    /** The rule's logged pass must be complete, and its voids stored. It fails while a shard's leader has not checked the period. */
+    /** A restored rule may have voids from beyond its pass. Once that is past the cut, none of them is in a settled minute. */
+    static boolean canBegin(RuleTable.Stored stored, Asked asked, BillingCalendar calendar) {
+        Pass pass = stored.work().pass();
+        return pass.isComplete() && (!stored.rule().isVoiding() || pass.endMs() >= calendar.cutMs(asked.period()));
+    }
+
+    /** See {@link #canBegin}. The rule's voids must be stored. It fails while a shard's leader has not checked the period. */
     static CompletableFuture<Review> begin(ClickLogs unchecked, RuleTable.Stored stored, Asked asked) {
         ClickLogs logs = unchecked.afterCheckOf(asked.period());
         return logs.ends().thenCompose(ends -> new Review(logs, stored, asked, ends).findOffenders());
@@ -91,7 +99,19 @@ final class Review {
     /** The clicks are all that the rule wants, whether they have its void or not. */
     CompletableFuture<Found> step() {
         return logs.each(this::wantedClicks)
-                .thenCompose(wanted -> logs.each(this::surplusVoids).thenApply(surplus -> new Found(wanted, surplus)));
+                .thenCompose(wanted -> logs.each(this::surplusVoids).thenApply(surplus -> new Found(wanted, surplus)))
+                .thenCompose(found -> logs.ends().thenAccept(this::requireClicksKept).thenApply(_ -> found));
+    }
+
+    /** The clock may leap during a review. The voids of clicks that have left the index would then look surplus. */
+    private void requireClicksKept(List<Search.End> ends) {
+        if (latestMs(ends) - IdIndex.HISTORY_MS > filter.fromEventMs() - ClickRules.MAX_AHEAD_MS) {
+            throw new Refusal(Refusal.Code.CONFLICT, "its oldest clicks have expired, so its review starts again");
+        }
+    }
+
+    private static long latestMs(List<Search.End> ends) {
+        return ends.stream().mapToLong(Search.End::stampMs).max().orElseThrow();
     }
 
     private CompletableFuture<Review> findOffenders() {

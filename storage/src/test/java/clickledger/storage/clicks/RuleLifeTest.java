@@ -17,6 +17,9 @@ import clickledger.core.model.Attempt;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.mending.AfterCheck;
+import clickledger.core.mending.ReviewRules;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
 import clickledger.testkit.LoneControl;
@@ -53,6 +56,7 @@ class RuleLifeTest {
 
     private int keys;
     private int clicks;
+    private int reviewSteps;
 
     @Test
     void aRuleWatchesUntilNoValidClickCanMatchAndSaysHowFarItHasChecked() {
@@ -167,6 +171,41 @@ class RuleLifeTest {
 
         assertThat(list(4, 3)).map(rule -> rule.outcome().voidedClicks()).containsExactly(4L, 2L, 1L);
         assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    @Test
+    void aReviewOfARestoredRuleKeepsTheVoidsThatItGaveDuringTheBackup() {
+        click(1, START_MS, 3);
+        moveTo(START_MS + 3 * DAY_MS);
+        Checkpoint earlier = control.checkpoint();
+        create(limited(1, 2));
+        control.lead(false);
+        askForReviews(() -> {});
+
+        control.startFrom(ControlSnapshot.between(earlier, control.checkpoint(), 1).orElseThrow());
+        control.loop().run(2 * MINUTE_MS);
+
+        assertThat(reviewSteps).isPositive();
+        assertThat(shard.netClicks()).isZero();
+        assertThat(outcome(1).voidedClicks()).isEqualTo(3);
+    }
+
+    @Test
+    void aReviewKeepsTheVoidsOfClicksThatLeaveTheIndexUnderIt() {
+        click(1, START_MS, 3);
+        moveTo(START_MS + 59 * DAY_MS);
+        create(of(1));
+
+        askForReviews(() -> {
+            control.ask(new SetClock(START_MS + 64 * DAY_MS));
+            shard.settle();
+            shard.call(new SaveCheckpoint());
+            shard.settle();
+        });
+        control.loop().run(2 * MINUTE_MS);
+
+        assertThat(reviewSteps).isPositive();
+        assertThat(shard.netClicks()).isZero();
     }
 
     @Test
@@ -374,6 +413,21 @@ class RuleLifeTest {
         control.ask(new SetClock(nowMs));
         shard.settle();
         control.loop().run(2000);
+    }
+
+    /** As if the shard had mended the second day. {@code midway} runs before a review looks up the clicks of its voids. */
+    private void askForReviews(Runnable midway) {
+        interception = request -> {
+            if (!(request instanceof AfterCheck<?> after)) {
+                return null;
+            }
+            if (after.request() instanceof Search.FindClicks) {
+                reviewSteps++;
+                midway.run();
+            }
+            return CompletableFuture.completedFuture(shard.call(after.request()));
+        };
+        control.ask(new ReviewRules(shard.spec().calendar().periodOf(START_MS) + 1));
     }
 
     private void refuse(Class<?> type, Refusal.Code code) {
