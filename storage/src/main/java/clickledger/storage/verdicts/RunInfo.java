@@ -10,6 +10,11 @@ import clickledger.core.io.FileRef;
  */
 record RunInfo(FileRef file, Span span, long items, int buckets, long directoryAt, int waiting) {
 
+    /** Whether it was rebuilt, or merged from a run that was. Its bytes then depend on what its replica had lost. */
+    boolean isRebuilt() {
+        return file.name().equals(span.rebuiltFileName());
+    }
+
     /** The consecutive generations that a run holds, and the stamps of their first and last puts. */
     record Span(long first, long last, long oldestMs, long newestMs) {
         /** Every file with this prefix is the store's to delete, so no archive file may have it. */

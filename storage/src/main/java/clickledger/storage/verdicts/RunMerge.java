@@ -34,8 +34,12 @@ record RunMerge(List<VerdictRun> inputs) {
         return inputs.getFirst().info().span().through(inputs.getLast().info().span());
     }
 
+    String fileName() {
+        return inputs.stream().anyMatch(run -> run.info().isRebuilt()) ? span().rebuiltFileName() : span().fileName();
+    }
+
     VerdictRun write(FileStore files, Hasher64 hasher) {
-        return new VerdictRun(files, write(files, span().fileName(), span(), hasher));
+        return new VerdictRun(files, write(files, fileName(), span(), hasher));
     }
 
     RunInfo write(FileStore files, String name, RunInfo.Span span, Hasher64 hasher) {

@@ -48,9 +48,8 @@ public final class RunVerdictStore implements VerdictStore {
 
         @Override
         public List<Claim> claims(byte[] state) {
-            // A rebuilt run's bytes depend on what its replica had lost.
             List<RunInfo> written = Wire.unpack(state, State.class).runs().stream()
-                    .filter(run -> !run.file().name().equals(run.span().rebuiltFileName()))
+                    .filter(run -> !run.isRebuilt())
                     .toList();
             return Claim.ofNewest(
                             Derived.VERDICT_RUN, written, run -> run.file().name())
@@ -201,7 +200,7 @@ public final class RunVerdictStore implements VerdictStore {
         checkpointFiles.forEach(file -> kept.add(file.name()));
         runs.forEach(run -> kept.add(run.info().file().name()));
         if (merging != null) {
-            kept.add(merging.span().fileName());
+            kept.add(merging.fileName());
         }
         for (String name : files.listWorkingFiles(RunInfo.Span.PREFIX)) {
             if (!kept.contains(name)) {

@@ -1,5 +1,7 @@
 package clickledger.storage.verdicts;
 
+import clickledger.core.io.Wire;
+import clickledger.core.replica.Claim;
 import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
 import static clickledger.core.clicks.verdicts.VerdictStore.RETENTION_MS;
 import static clickledger.testkit.CountingModel.DAY_MS;
@@ -164,6 +166,28 @@ class RunVerdictStoreTest {
                 .allSatisfy(item ->
                         assertThat(run.get(item.hash(), item.packedId())).isEqualTo(item.value()));
         assertThat(run.get(items.getFirst().hash(), ClickIds.pack("same hash"))).isNull();
+    }
+
+    /** The other replicas would outvote it, since a rebuilt run may hold more than theirs. */
+    @Test
+    void noClaimIsMadeOfARunThatWasMergedFromARebuiltOne() {
+        store.put("c0", new byte[] {1}, nowMs, NOT_WAITING, NOT_WAITING);
+        checkpoint();
+        RunVerdictStore.State saved = Wire.unpack(state, RunVerdictStore.State.class);
+        try (RunRebuild rebuild = new RunRebuild(files, KEY, saved, saved.runs())) {
+            rebuild.scratch().put("c0", new byte[] {1}, nowMs, NOT_WAITING, NOT_WAITING);
+            state = rebuild.finish().state();
+        }
+        restart();
+
+        for (int generation = 1; generation <= 4; generation++) {
+            store.put("c" + generation, new byte[] {1}, nowMs, NOT_WAITING, NOT_WAITING);
+            checkpoint();
+        }
+        restart();
+
+        assertThat(store.get("c0")).containsExactly(1);
+        assertThat(RunVerdictStore.FACTORY.claims(state)).map(Claim::name).containsExactly("histories-4-4.run");
     }
 
     @Test
