@@ -10,27 +10,26 @@ import java.util.Set;
 /** Sound replicas make the same of the same log, so none may have been outvoted unless a test planted a wrong value on it. */
 record MendAudit(Inspector inspector) {
     /** These need no fault of the node that tells of them. */
-    private static final Set<String> BLAMELESS = Set.of(
-            Derived.COUNTS.label(), Derived.BATCH.label(), Derived.DECISION.label(), Derived.DAMAGED_FILE.label());
+    private static final Set<String> BLAMELESS = Set.of(Derived.COUNTS.label());
 
-    /** A file that rots before it is read back seems wrongly written, and a verdict run that is rebuilt differs from the others'. */
-    private static final Set<String> AFTER_DAMAGE = Set.of(Derived.ARCHIVE_FILE.label(), Derived.VERDICT_RUN.label());
+    /** These need a wrong value on any node. */
+    private static final Set<String> AFTER_A_WRONG_VALUE = Set.of(Derived.BATCH.label(), Derived.DECISION.label());
+
+    /** A file that rots before it is read back seems wrongly written. */
+    private static final Set<String> AFTER_DAMAGE = Set.of(Derived.ARCHIVE_FILE.label(), Derived.DAMAGED_FILE.label());
 
     void run() {
         boolean isSound = inspector.world().nodes().stream().noneMatch(Node::hasMiscounted);
         for (Node node : inspector.world().nodes()) {
             if (node.running() && !node.hasMiscounted()) {
                 List<HostReport.Mended> mends = node.report().mends().stream()
-                        .filter(mend -> !BLAMELESS.contains(mend.kind()) || (isSound && differsFromRecount(mend)))
+                        .filter(mend -> !BLAMELESS.contains(mend.kind()))
+                        .filter(mend -> isSound || !AFTER_A_WRONG_VALUE.contains(mend.kind()))
                         .filter(mend -> !(node.hasHadDamage() && AFTER_DAMAGE.contains(mend.kind())))
                         .toList();
                 inspector.checkEqual(
                         mends, List.of(), Invariant.REPLICAS_AGREE, "what node " + node.id() + " has mended");
             }
         }
-    }
-
-    private static boolean differsFromRecount(HostReport.Mended mend) {
-        return mend.kind().equals(Derived.DECISION.label()) && mend.lastDetail().contains("recount");
     }
 }

@@ -35,7 +35,7 @@ final class Trigger {
             return false;
         }
         victim = member;
-        member.node().noteMiscount();
+        member.node().noteWrongState();
         member.node().trace("gets a wrong value in " + context.shard());
         return true;
     }

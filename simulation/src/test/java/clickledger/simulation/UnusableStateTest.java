@@ -90,7 +90,7 @@ class UnusableStateTest {
     }
 
     private void restart(Node node) {
-        node.noteMiscount();
+        node.noteWrongState();
         node.crash();
         node.start();
     }

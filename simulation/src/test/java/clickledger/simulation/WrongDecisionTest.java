@@ -127,9 +127,10 @@ class WrongDecisionTest {
             return new Replica.Factory() {
                 @Override
                 public Replica open(ReplicaContext context, Checkpoint checkpoint) {
-                    // Any node may come to copy the wrong one's checkpoint.
-                    world.node(context.node()).noteMiscount();
-                    world.node(context.node()).noteWrongDecisions();
+                    if (fault.onOneReplica) {
+                        // Any node may come to copy the wrong one's checkpoint.
+                        world.node(context.node()).noteWrongDecisions();
+                    }
                     if (!context.shard().equals(SHARD) || (fault.onOneReplica && context.node() != WRONG_NODE)) {
                         return real.open(context, checkpoint);
                     }

@@ -44,6 +44,7 @@ public final class Node {
     private boolean diskLow;
     private boolean miscounted;
     private boolean decidesWrongly;
+    private boolean mayFail;
     private boolean diskSlow;
     private boolean badDisk;
     private boolean damaged;
@@ -381,9 +382,20 @@ public final class Node {
         }
     }
 
-    /** Tells the world that a test has planted a wrong value here, so that a replica may fail, or disagree for a while. */
+    /** Tells the world that a test has planted a wrong value here, so that a replica may be outvoted. */
     public void noteMiscount() {
         miscounted = true;
+    }
+
+    /** Likewise, and the value may make a replica fail, or answer otherwise than the others. */
+    public void noteWrongState() {
+        noteMiscount();
+        noteWrongDecisions();
+        mayFail = true;
+    }
+
+    boolean mayFail() {
+        return mayFail;
     }
 
     /** What the status would show of it. It must be running. */
@@ -391,6 +403,7 @@ public final class Node {
         return program.host().hostReport();
     }
 
+    /** Its replicas have their own results of entries, until they are mended. */
     public void noteWrongDecisions() {
         decidesWrongly = true;
     }

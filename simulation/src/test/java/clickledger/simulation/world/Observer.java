@@ -62,11 +62,8 @@ final class Observer implements Replica {
         appliedIndex = index;
         Object result = replica.apply(index, entry);
         program.checkAlive();
-        if (!program.node().hasMiscounted()) {
-            // A node with a planted fault in its decisions has its own answers, until it is mended.
-            if (!program.node().decidesWrongly()) {
-                group.applied(index, result);
-            }
+        if (!program.node().decidesWrongly()) {
+            group.applied(index, result);
         }
         return result;
     }

@@ -210,7 +210,7 @@ final class Program implements Machine {
         boolean ofDisk = Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .anyMatch(cause -> cause instanceof IOException || cause instanceof DamagedFileException);
 
-        if (alive && !node.hasMiscounted() && !(ofDisk && node.hasHadBadDisk())) {
+        if (alive && !node.mayFail() && !(ofDisk && node.hasHadBadDisk())) {
             throw scheduler.fail(Invariant.NO_REPLICA_FAILS, "something failed on node " + node.id(), failure);
         }
     }

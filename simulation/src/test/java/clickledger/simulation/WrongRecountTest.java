@@ -1,0 +1,45 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.host.HostReport;
+import clickledger.core.replica.Derived;
+import clickledger.core.sealing.Recounting;
+import clickledger.simulation.world.World;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One node's recount misses rows every time, as with a wrong index whose checksums hold. The others overrule it. */
+class WrongRecountTest {
+    /** Node 1 is asked first, and node 2 for the second opinion. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void everyDaySealsRightThoughTheLedgerNeedsCorrectionsToo(int wrongNode) {
+        Schedule schedule = new Schedule(wrongNode, Setup.small(16, true, 200), real -> real);
+        World world = schedule.world();
+        ModelRecount right = new ModelRecount(world, new ArchiveRows());
+        world.serveNodeRequests((node, request) ->
+                right.answer(node, request).thenApply(answer -> node == wrongNode ? withoutRows(answer) : answer));
+        for (int step = 0; step < 10; step++) {
+            schedule.sendThenSkip(20, 6 * 3_600_000);
+        }
+
+        schedule.auditEnd(schedule.sealAll());
+
+        assertThat(world.nodes())
+                .flatMap(node -> node.report().mends())
+                .map(HostReport.Mended::kind)
+                .contains(Derived.RECOUNT.label(), Derived.COUNTS.label());
+    }
+
+    private static Object withoutRows(Object answer) {
+        return switch (answer) {
+            case Recounting.Progress(Recounting.Result result) ->
+                new Recounting.Progress(new Recounting.Result(List.of(), result.priorPeriods(), 0, 0, 0, 0, result.archive()));
+            case Recounting.Buckets _ -> new Recounting.Buckets(List.of());
+            case Recounting.Windows _ -> new Recounting.Windows(List.of());
+            default -> answer;
+        };
+    }
+}
