@@ -1,5 +1,7 @@
 package clickledger.core.control;
 
+import java.util.Arrays;
+import clickledger.core.io.Header;
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.fraud.RuleTable;
 import clickledger.core.io.Format;
@@ -90,7 +92,7 @@ public final class ControlReplica implements Replica {
     public static byte[] edit(Checkpoint checkpoint, Consumer<Map<String, byte[]>> change) {
         SortedMap<String, byte[]> states = new TreeMap<>(load(checkpoint));
         change.accept(states);
-        return Wire.encode(new Saved(states));
+        return encode(states);
     }
 
     @Override
@@ -150,6 +152,16 @@ public final class ControlReplica implements Replica {
         return Wire.decode(checkpoint.state(), Saved.class).concerns();
     }
 
+    /** Its header must show the newest version among the concerns' states, by which the host holds a checkpoint back. */
+    private static byte[] encode(SortedMap<String, byte[]> states) {
+        byte[] encoded = Wire.encode(new Saved(states));
+        Header own = Header.read(encoded, 0);
+        int version = states.values().stream()
+                .mapToInt(state -> Header.read(state, 0).version())
+                .reduce(own.version(), Math::max);
+        return new Header(own.id(), version).before(Arrays.copyOfRange(encoded, own.sizeBytes(), encoded.length));
+    }
+
     private void planCheckpoint() {
         if (!checkpointPlanned) {
             checkpointPlanned = true;
@@ -169,7 +181,7 @@ public final class ControlReplica implements Replica {
             }
             return new Checkpoint(
                     index,
-                    Wire.encode(new Saved(states)),
+                    encode(states),
                     saved.stream().flatMap(each -> each.files().stream()).toList());
         });
     }

@@ -13,7 +13,7 @@ import javax.tools.ToolProvider;
 /**
  * A second build, whose formats are one version on. It is this one with a few sources edited as a later release would edit
  * them: a message and a log entry each gain a field, which is filled once the cluster writes that version. By mistake,
- * the control shard's checkpoint fills its new field at once.
+ * the tokens' part of the control shard's checkpoint fills its new field at once.
  */
 public record NextRelease(Path classes) {
     private static final Path SOURCES = Path.of("../core/src/main/java/clickledger/core");
@@ -30,9 +30,9 @@ public record NextRelease(Path classes) {
         javac.add(edit(folder, "ledger/shard/BatchIntake", "new Gather\\(", "$0" + gate + ", "));
         javac.add(edit(
                 folder,
-                "control/ControlReplica",
-                "(record Saved\\()(.* concerns\\)) \\{\\}",
-                "$1" + added + ", $2 { Saved($2 { this(true, concerns); } }"));
+                "tokens/TokenTable",
+                "(record Saved\\()(.* changes\\)) \\{\\}",
+                "$1" + added + ", $2 { Saved($2 { this(true, changes); } }"));
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)))
                 .as("javac's exit code")
                 .isZero();
