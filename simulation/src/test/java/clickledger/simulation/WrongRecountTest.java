@@ -36,7 +36,8 @@ class WrongRecountTest {
     private static Object withoutRows(Object answer) {
         return switch (answer) {
             case Recounting.Progress(Recounting.Result result) ->
-                new Recounting.Progress(new Recounting.Result(List.of(), result.priorPeriods(), 0, 0, 0, 0, result.archive()));
+                new Recounting.Progress(
+                        new Recounting.Result(List.of(), result.priorPeriods(), 0, 0, 0, 0, result.archive()));
             case Recounting.Buckets _ -> new Recounting.Buckets(List.of());
             case Recounting.Windows _ -> new Recounting.Windows(List.of());
             default -> answer;

@@ -98,7 +98,7 @@ class AgedTest {
     }
 
     @Test
-    void aNodeThatLostItsDiskCopiesAllDaysAndAllSeals() throws IOException {
+    void aNodeThatLostItsDiskCopiesAllDaysAndAllSealsAndSoDoesARestore() throws IOException {
         fabricate(3, 100, 2);
         start();
         LocalNode node = cluster.node(3);
@@ -113,10 +113,43 @@ class AgedTest {
             assertThat(new LocalDisk(node.dataDir()).list(shard + "/files")).containsAll(sound);
         }
         cluster.node(1).kill();
+        String period;
         try (ClickLedgerClient client = client()) {
-            sealToday(client);
+            Attempt old = past.clicks(past.firstSegment(past.days() - 2) - 1).getFirst();
+            Instant oldTime = Instant.ofEpochMilli(old.eventTimeMs());
+            for (Verdict.Action action : List.of(Verdict.Action.VOID, Verdict.Action.RETRACT)) {
+                client.submit(new Verdict("v", old.clickId(), action, null, oldTime))
+                        .join();
+            }
+            period = sealToday(client);
             assertEverythingIsBilledOnce(client);
         }
+
+        restoreFromABackup();
+        Path export = root.resolve("export");
+        clickledger("export --period " + period + " --dir", cluster.directory(), "--out", export)
+                .succeeded();
+        assertThat(export.resolve("SHA256SUMS")).content().contains("attempts_carried-");
+        try (ClickLedgerClient client = client()) {
+            assertEverythingIsBilledOnce(client);
+        }
+    }
+
+    private void restoreFromABackup() throws IOException {
+        Path backup = root.resolve("backup");
+        Path restored = root.resolve("restored");
+        clickledger("backup --dir", cluster.directory(), "--out", backup).succeeded();
+        cluster.kill();
+        clickledger(
+                        "restore --nodes 1 --set memory.heap=128m --from",
+                        backup,
+                        "--dir",
+                        restored,
+                        "--port",
+                        Ports.free())
+                .succeeded();
+        cluster = LocalCluster.open(restored);
+        start();
     }
 
     private void assertEverythingIsBilledOnce(ClickLedgerClient client) {

@@ -51,7 +51,9 @@ class RollingUpgradeTest {
             assertThat(upgrade(trial, "finish").out()).contains("format version " + NEW);
             Patience.until("the new format is logged", () -> hasLoggedNewEntries(trial));
             Path control = trial.machines.node(1).dataDir().resolve("control-0/checkpoint");
-            Patience.until("the checkpoint that was held back is saved", () -> Files.readString(control, ISO_8859_1).contains("control.checkpoint" + (char) NEW));
+            Patience.until(
+                    "the checkpoint that was held back is saved",
+                    () -> Files.readString(control, ISO_8859_1).contains("control.checkpoint" + (char) NEW));
             assertThat(upgrade(trial, "finish").out()).contains("format version " + NEW, "no upgrade");
 
             trial.machines.stop(1);

@@ -60,6 +60,7 @@ class FixtureTest {
 
             // 200 and 100 clicks; one of them void; one more that a void had waited for; one reinstated from before.
             assertThat(row(sealTheOpenDay(cluster), "clicks", "cost_micros")).isEqualTo("300 " + 300 * COST_MICROS);
+            assertOldRowsAreLookedUp(cluster);
             clickledger("backup --dir", folder, "--out", folder.resolve("backup"))
                     .succeeded();
         }
@@ -344,6 +345,21 @@ class FixtureTest {
                         "verify --seal-hash " + hash,
                         Stream.concat(Stream.of(earlier), Stream.of(export)).toArray())
                 .succeeded();
+    }
+
+    /** The recount reads the first day's files by page now, and no replica finds anything of the old release to mend. */
+    private static void assertOldRowsAreLookedUp(ManualCluster cluster) {
+        Map<String, Object> old = new HashMap<>(verdict("w", "first-1", "void"));
+        old.put("event_time", "2027-01-05T12:00:00Z");
+        cluster.store("/v1/verdicts", List.of(old));
+        cluster.setClock(NOW.plus(Duration.ofDays(2)));
+
+        JsonNode recount = cluster.awaitSeal("2027-01-07").required("recount");
+
+        assertThat(row(recount, "prior_period_clicks", "adjustments")).isEqualTo("-1 0");
+        assertThat(Api.rows(cluster.node(1).read("/v1/periods/2027-01-07/seal").at("/click_shards/0/carried"), "rows"))
+                .containsExactly("1", "1");
+        assertThat(cluster.node(1).read("/v1/health").required("mends")).isEmpty();
     }
 
     private static JsonNode sealTheOpenDay(ManualCluster cluster) {

@@ -117,7 +117,10 @@ class SealAndAuditTest {
     void sealsTheRightTotalDespiteTheMiscounts() {
         JsonNode period = period(LONG_DAY);
         assertThat(figures(period, "clicks", "cost_micros")).isEqualTo(list(303, 303 * COST));
-        assertThat(period.get("seal_hash").asString()).isEqualTo(Hashing.of(folder.resolve(LONG_DAY + "/seal.json")));
+        for (String day : List.of(LONG_DAY, NEXT_DAY, EMPTY_DAY)) {
+            assertThat(period(day).get("seal_hash").asString())
+                    .isEqualTo(Hashing.of(folder.resolve(day + "/seal.json")));
+        }
         JsonNode recount = period.get("recount");
         long attempts = archived(LONG_DAY, "true");
         long invalid = archived(LONG_DAY, "click_id = 'old'");

@@ -1,10 +1,9 @@
 package clickledger.core.control;
 
-import java.util.Arrays;
-import clickledger.core.io.Header;
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.fraud.RuleTable;
 import clickledger.core.io.Format;
+import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Claim;
@@ -22,6 +21,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Periods;
 import clickledger.core.time.ClusterClock;
 import clickledger.core.tokens.TokenTable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;

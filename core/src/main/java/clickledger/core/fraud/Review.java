@@ -4,16 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.explain.Search;
 import clickledger.core.explain.Search.Burst;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.ClickRules;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
-import clickledger.core.clicks.ids.IdIndex;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -66,7 +66,9 @@ final class Review {
         voidsEnd = ClickLogs.positions(ends);
         voidsAt = new ArrayList<>(
                 stored.work().voidsFrom().isEmpty() ? voidsEnd : stored.work().voidsFrom());
-        filter = rule.terms().filter().within(ClickRules.windowStartMs(latestMs(ends) - Sweep.VOID_REACH_MS), Long.MAX_VALUE);
+        filter = rule.terms()
+                .filter()
+                .within(ClickRules.windowStartMs(latestMs(ends) - Sweep.VOID_REACH_MS), Long.MAX_VALUE);
     }
 
     /** A restored rule may have voids from beyond its pass. Once that is past the cut, none of them is in a settled minute. */
@@ -100,7 +102,8 @@ final class Review {
     CompletableFuture<Found> step() {
         return logs.each(this::wantedClicks)
                 .thenCompose(wanted -> logs.each(this::surplusVoids).thenApply(surplus -> new Found(wanted, surplus)))
-                .thenCompose(found -> logs.ends().thenAccept(this::requireClicksKept).thenApply(_ -> found));
+                .thenCompose(
+                        found -> logs.ends().thenAccept(this::requireClicksKept).thenApply(_ -> found));
     }
 
     /** The clock may leap during a review. The voids of clicks that have left the index would then look surplus. */

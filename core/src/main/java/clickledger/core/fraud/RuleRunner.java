@@ -114,7 +114,10 @@ final class RuleRunner {
             return review(stored, review);
         }
         Review.Asked asked = stored.dueReview();
-        return asked != null && Review.canBegin(stored, asked, logs.context().spec().calendar()) ? beginReview(stored, asked) : findMore(stored);
+        return asked != null
+                        && Review.canBegin(stored, asked, logs.context().spec().calendar())
+                ? beginReview(stored, asked)
+                : findMore(stored);
     }
 
     private CompletableFuture<?> sendOutbox(Stored stored) {

@@ -54,7 +54,12 @@ record SealChain(List<Seal> seals, @Since(1) @Nullable List<Volume> volumes) {
             try (CheckedFile.Writer file =
                     new CheckedFile.Writer(store, BillingCalendar.name(first.period()) + ".seals")) {
                 file.write(Wire.encode(new Content(seals)));
-                return new Volume(file.finish(), first.clusterId(), first.period(), seals.size(), numbers);
+                Volume written = new Volume(file.finish(), first.clusterId(), first.period(), seals.size(), numbers);
+                // It is about to be this replica's only copy of these seals.
+                if (!written.read(store).equals(seals)) {
+                    throw new IllegalStateException(written.file().name() + " reads back as something else");
+                }
+                return written;
             }
         }
     }

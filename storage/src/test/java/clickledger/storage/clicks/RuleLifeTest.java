@@ -13,13 +13,13 @@ import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.Rule.State;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
+import clickledger.core.mending.AfterCheck;
+import clickledger.core.mending.ReviewRules;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
-import clickledger.core.mending.AfterCheck;
-import clickledger.core.mending.ReviewRules;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
 import clickledger.testkit.LoneControl;
@@ -182,7 +182,8 @@ class RuleLifeTest {
         control.lead(false);
         askForReviews(() -> {});
 
-        control.startFrom(ControlSnapshot.between(earlier, control.checkpoint(), 1).orElseThrow());
+        control.startFrom(
+                ControlSnapshot.between(earlier, control.checkpoint(), 1).orElseThrow());
         control.loop().run(2 * MINUTE_MS);
 
         assertThat(reviewSteps).isPositive();

@@ -1,7 +1,5 @@
 package clickledger.storage.verdicts;
 
-import clickledger.core.io.Wire;
-import clickledger.core.replica.Claim;
 import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
 import static clickledger.core.clicks.verdicts.VerdictStore.RETENTION_MS;
 import static clickledger.testkit.CountingModel.DAY_MS;
@@ -13,7 +11,9 @@ import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.MemoryFileStore;
+import clickledger.core.io.Wire;
 import clickledger.core.model.ClickIds;
+import clickledger.core.replica.Claim;
 import clickledger.testkit.ManualLoop;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
