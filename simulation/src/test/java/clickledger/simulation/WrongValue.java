@@ -27,6 +27,7 @@ import clickledger.simulation.world.Interposer;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.runs.PackedRunStore;
 import clickledger.storage.runs.WrongRollUps;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,8 @@ enum WrongValue {
     ARCHIVE_FILE(Kind.CLICK, Derived.ARCHIVE_FILE),
     MANIFEST_PART(Kind.CLICK, Derived.MANIFEST),
     LOCATOR(Kind.CLICK, Derived.ID_INDEX),
+    /** Its size and its CRC-32C are those of the right file. */
+    DISGUISED_LOCATOR(Kind.CLICK, Derived.ID_INDEX),
     VERDICT_RUN(Kind.CLICK, Derived.VERDICT_RUN),
     CLICK_CHECKPOINT(Kind.CLICK),
     /** A replica applies other bytes than the log has, which spoils its sums or its positions. */
@@ -136,7 +139,7 @@ enum WrongValue {
             case DELIVERED_BATCH -> withWrongDelivery(context, trigger);
             case ARCHIVE_FILE -> withWrongFile(context, "attempts-.*", trigger);
             case MANIFEST_PART -> withWrongFile(context, "manifest-.*", trigger);
-            case LOCATOR -> withWrongFile(context, "ids-.*locator", trigger);
+            case LOCATOR, DISGUISED_LOCATOR -> withWrongFile(context, "ids-.*locator", trigger);
             case VERDICT_RUN -> withWrongFile(context, "histories-.*", trigger);
             case LEDGER_RUN_FILE -> withWrongFile(context, "publishes-.*", trigger);
             case STATEMENT_FILE -> withWrongFile(context, ".*statement", trigger);
@@ -225,7 +228,7 @@ enum WrongValue {
         });
     }
 
-    private static ReplicaContext withWrongFile(ReplicaContext context, String names, Trigger trigger) {
+    private ReplicaContext withWrongFile(ReplicaContext context, String names, Trigger trigger) {
         return wrapResult(
                 ReplicaContext.class,
                 context,
@@ -241,7 +244,7 @@ enum WrongValue {
                                 : call.get()));
     }
 
-    private static FileStore.Sink flippingSink(FileStore files, String name, Trigger trigger) {
+    private FileStore.Sink flippingSink(FileStore files, String name, Trigger trigger) {
         MemoryFileStore draft = new MemoryFileStore();
         FileStore.Sink drafted = draft.create(name);
         return new FileStore.Sink() {
@@ -255,7 +258,11 @@ enum WrongValue {
                 CheckedFile right = new CheckedFile(draft, drafted.finish());
                 boolean hasBlocks = !name.endsWith(FileStore.ARCHIVE_SUFFIX);
                 try (FileStore.Sink wrong = hasBlocks ? new CheckedFile.Writer(files, name) : files.create(name)) {
-                    wrong.write(trigger.flipBit(hasBlocks ? right.read(0, (int) right.length()) : draft.bytes(name)));
+                    byte[] content = hasBlocks ? right.read(0, (int) right.length()) : draft.bytes(name);
+                    wrong.write(
+                            WrongValue.this == DISGUISED_LOCATOR
+                                    ? disguised(content, right.ref(), trigger)
+                                    : trigger.flipBit(content));
                     return wrong.finish();
                 }
             }
@@ -263,6 +270,21 @@ enum WrongValue {
             @Override
             public void close() {}
         };
+    }
+
+    /** Other content for the same {@link FileRef}. About one change of a block in 65,536 is such. */
+    private static byte[] disguised(byte[] content, FileRef right, Trigger trigger) {
+        byte[] wrong = content.clone();
+        int at = trigger.random.nextInt(content.length / Integer.BYTES) * Integer.BYTES;
+        for (int change = 1; ; change++) {
+            ByteBuffer.wrap(wrong).putInt(at, ByteBuffer.wrap(content).getInt(at) ^ change);
+            try (FileStore.Sink trial = new CheckedFile.Writer(new MemoryFileStore(), right.name())) {
+                trial.write(wrong);
+                if (trial.finish().equals(right)) {
+                    return wrong;
+                }
+            }
+        }
     }
 
     @SuppressWarnings("unchecked") // The caller names the method's type.

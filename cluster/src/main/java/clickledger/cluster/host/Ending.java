@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.core.replica.Derived;
+import org.jspecify.annotations.Nullable;
 
 /** Why one run of a replica ends, which decides how the next begins. */
 sealed interface Ending {
@@ -9,8 +10,16 @@ sealed interface Ending {
 
     record Failed(Throwable cause) implements Ending {}
 
-    /** Its state is wrong or can't be decoded, so it must not start from its own checkpoint again. */
-    record Disowned(Derived kind, String reason) implements Ending {}
+    /**
+     * Its state is wrong or can't be decoded, so it must not start from its own checkpoint again.
+     *
+     * @param disguisedFile one that is wrong, though it has the right size and CRC-32C
+     */
+    record Disowned(Derived kind, String reason, @Nullable String disguisedFile) implements Ending {
+        Disowned(Derived kind, String reason) {
+            this(kind, reason, null);
+        }
+    }
 
     /** It needs another replica's checkpoint. */
     record Behind() implements Ending {}

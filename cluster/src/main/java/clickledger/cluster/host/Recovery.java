@@ -60,6 +60,9 @@ final class Recovery {
     private final ShardFolder folder;
     private final Set<String> suspects;
 
+    /** The files that are wrong though they pass every check, until a copy has replaced them. */
+    final Set<String> disguised = new HashSet<>();
+
     /** The files that were found or fetched since its own checkpoint was last checked. */
     private final Map<String, FileRef> present = new HashMap<>();
 
@@ -167,7 +170,9 @@ final class Recovery {
             skipped = own == null ? Set.of() : oldParts(own.files());
             return walk(
                             own == null ? List.of() : own.files(),
-                            file -> !suspects.contains(file.name()) && !CheckpointPart.isPart(file),
+                            file -> !suspects.contains(file.name())
+                                    && !disguised.contains(file.name())
+                                    && !CheckpointPart.isPart(file),
                             _ -> CompletableFuture.completedFuture(false))
                     // A part may be what can't be decoded.
                     .handle((_, _) -> ownIsBroken = !lost.isEmpty())
@@ -327,6 +332,7 @@ final class Recovery {
                     .thenApply(done -> {
                         if (done) {
                             copied.put(file.name(), file);
+                            disguised.remove(file.name());
                         }
                         return done;
                     });
@@ -340,6 +346,7 @@ final class Recovery {
                     })
                     .thenApply(done -> {
                         suspects.clear();
+                        disguised.clear();
                         installed = true;
                         member.restore(copy.base());
                         LOG.info(
@@ -391,7 +398,7 @@ final class Recovery {
                                     present.remove(file.name());
                                     wholeParts.remove(file.name());
                                     return check.isIntact(file)
-                                            .thenCompose(intact -> intact
+                                            .thenCompose(intact -> intact && !disguised.contains(file.name())
                                                     ? CompletableFuture.completedFuture(true)
                                                     : fetch.apply(file))
                                             .thenAccept(have -> (have ? outcome.here() : outcome.lost()).add(file));

@@ -188,6 +188,9 @@ final class ReplicaKeeper {
                     if (ending instanceof Ending.Disowned wrong) {
                         services.incidents().replicaFailed();
                         trust.disown(wrong);
+                        if (wrong.disguisedFile() != null) {
+                            recovery.disguised.add(wrong.disguisedFile());
+                        }
                     }
                     RaftMember member = member();
                     if (member != null && member.failure().isDone()) {

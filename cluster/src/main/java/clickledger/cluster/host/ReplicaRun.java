@@ -6,6 +6,7 @@ import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.ReplicaLoop;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatException;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
@@ -34,6 +35,7 @@ final class ReplicaRun implements StateMachine {
     final ShardId shard;
     final ShardFolder folder;
     final Disk.Store files;
+    final FileStore checksummedFiles;
     final ReplicaLoop loop;
     final RaftMember member;
     final Applier applier;
@@ -67,6 +69,8 @@ final class ReplicaRun implements StateMachine {
                 member, services.loop(), loop, start == null ? -1 : start.index(), services.peers()::announce);
         lacksRoom = services.space().isLow();
         witness = new Witness(this, services);
+        checksummedFiles = new ChecksummedFiles(
+                files, (name, checksum) -> services.loop().execute(() -> witness.wrote(name, checksum)));
     }
 
     static Refusal catchingUp(ShardId shard, int node) {

@@ -49,7 +49,7 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
 
     @Override
     public FileStore files() {
-        return run.files;
+        return run.checksummedFiles;
     }
 
     @Override

@@ -24,7 +24,9 @@ final class Witness {
     private static final long FIRST_MS = 200;
 
     /** Many minutes of claims, beside all those of a checkpoint. */
-    private static final int REMEMBERED = 4096;
+    private static final int REMEMBERED = 8192;
+
+    private static final String WITH_DIGEST = " with digest ";
 
     /** Asks any replica, which answers with those of the claims that it has made lately. */
     @Format("replica.read-claims")
@@ -41,6 +43,9 @@ final class Witness {
 
     private final Set<Claim> unconfirmed = new LinkedHashSet<>();
 
+    /** The {@link ChecksummedFiles second checksums} of the files that no claim has named yet, the oldest first. */
+    private final SequencedMap<String, Long> written = new LinkedHashMap<>();
+
     private long rounds;
 
     Witness(ReplicaRun run, HostServices services) {
@@ -48,7 +53,23 @@ final class Witness {
         this.services = services;
     }
 
+    void wrote(String file, long checksum) {
+        written.putLast(file, checksum);
+        if (written.size() > REMEMBERED) {
+            written.pollFirstEntry();
+        }
+    }
+
+    /** A claim on a file of this run's making brings a second, which only those who agree on the first can contradict. */
     void attest(Claim claim) {
+        remember(claim);
+        Long checksum = written.remove(claim.name());
+        if (checksum != null) {
+            remember(new Claim(claim.kind(), claim.name() + WITH_DIGEST + claim.digest(), checksum));
+        }
+    }
+
+    private void remember(Claim claim) {
         Claim earlier = made.putLast(claim.name(), claim);
         if (!claim.equals(earlier)) {
             unconfirmed.remove(earlier);
@@ -107,7 +128,9 @@ final class Witness {
         if (1 + Collections.frequency(heard, claim.digest()) >= majority) {
             unconfirmed.remove(claim);
         } else if (heard.stream().anyMatch(digest -> Collections.frequency(heard, digest) >= majority)) {
-            run.end(new Ending.Disowned(claim.kind(), claim.name() + " differs from a majority's"));
+            int fileEnd = claim.name().indexOf(WITH_DIGEST);
+            String disguised = fileEnd < 0 ? null : claim.name().substring(0, fileEnd);
+            run.end(new Ending.Disowned(claim.kind(), claim.name() + " differs from a majority's", disguised));
         }
     }
 }

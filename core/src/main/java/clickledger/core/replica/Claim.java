@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
  * What a replica has made of its log, in short. Sound replicas that make a claim of one name make the same, in every
  * release, so one that a majority contradicts is wrong.
  *
- * @param name says to an operator what is meant, such as a file
+ * @param name says to an operator what is meant. If it is a file's name, the host also compares that file's bytes
  */
 public record Claim(Derived kind, String name, long digest) {
     /** Older ones were compared when they were new. */

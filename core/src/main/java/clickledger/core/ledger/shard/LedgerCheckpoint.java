@@ -42,8 +42,11 @@ record LedgerCheckpoint(
                         Claim.ofNewest(
                                 Derived.STATEMENT,
                                 state.statements,
-                                saved -> (saved.file() == null ? "the close of " : "the statement of ")
-                                        + BillingCalendar.name(saved.chain().period())))
+                                saved -> saved.file() == null
+                                        ? "the close of "
+                                                + BillingCalendar.name(
+                                                        saved.chain().period())
+                                        : saved.file().name()))
                 .flatMap(claims -> claims)
                 .toList();
     }
