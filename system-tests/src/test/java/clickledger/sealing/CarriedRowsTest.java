@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,9 @@ class CarriedRowsTest {
 
     @BeforeAll
     static void voidOldClicksAndExportBothDays() throws IOException {
+        if (KeptExports.restore(CarriedRowsTest.class, folder)) {
+            return;
+        }
         cluster =
                 new EmbeddedCluster(folder.resolve("cluster"), OLD_NOON, Map.of("shards", "2"), Node.Environment.REAL);
         client = cluster.client();
@@ -69,6 +73,7 @@ class CarriedRowsTest {
             clickledger("export --period", day, "--dir", folder.resolve("cluster"), "--into", folder.resolve("audit"))
                     .succeeded();
         }
+        KeptExports.keep(CarriedRowsTest.class, folder.resolve("audit"));
     }
 
     @AfterAll
@@ -99,6 +104,7 @@ class CarriedRowsTest {
     }
 
     @Test
+    @Tag(KeptExports.NEEDS_CLUSTER)
     void theCarriedFilesAreListedOnceWhateverThePageSize() {
         for (String shard : List.of("click-0", "click-1")) {
             String path = "/v1/periods/" + DAY + "/archive/" + shard;
