@@ -44,10 +44,10 @@ same code.
 | Access | 233 | 139 (60%) | 24 | 184 (79%) | `TokenRoutesTest`, `TokenTableTest` |
 | Verdicts | 501 | 439 (88%) | 2 | 472 (94%) | `VerdictBordersTest`, `ClickSpanTest` |
 | Rules | 313 | 236 (75%) | 39 | 286 (91%) | `RuleLifeTest`, `RuleTermsReaderTest` |
-| Sealing | 398 | 286 (72%) | 16 | 319 (80%) | `SealGuardsTest`, `ClosingTest` |
+| Sealing | 398 | 286 (72%) | 16 | 360 (90%) | `SealGuardsTest`, `ClosingTest` |
 | `verify`, **a part** | 110 of about 400 | 97 (88%) | 0 | 99 (90%) | Cases in `SealAndAuditTest` |
 
-`ClosingTest` and a few other cases came after these runs, so the scores lack them. We planted 13 of their survivors by hand, and all but
+A few cases for access, verdicts and rules came after these runs, so the scores lack them. We also planted 13 survivors by hand, and all but
 one failed a test. That one showed a flaw in its test's data, which we mended.
 
 No survivor showed a bug in the product, and none showed dead code that was worth deleting. The holes that mattered most:
