@@ -431,3 +431,12 @@ A developer that wrote neither side compared each deleted case with today's test
 | `FragmentsTest`: an abandoned proposal leaves no trace | Entries are no longer split, but the migration joins 0.2.0's: **new**, in `OldProposalTest` |
 | `VettingTest`: a late answer still stops an old disk | `aPeersObjectionOutlivesItsReachAndTheIntactDiskMayStillReturn`, `aRestoredMachineThatRunsOnToTheSameCountIsStillFoundOut` |
 | A sound disk is cleared by a node's first answer | `vouchingTakesARoundTripAfterAStartAndLittleMoreAfterAReconnection`. That no message passes either way before it is **new**: `aMemberNeitherHearsNorTellsANodeThatHasNotVouchedForItsLog` |
+
+## The two stalls
+
+Seeds 1459650 and 1657922 had one cause. A node set its unreadable log aside, and the others made its newcomer a voter by an entry that the newcomer's
+own log never got. Later the old log seemed sound, so the node set the newcomer's aside for it; the old one failed again, and the node made a third
+incarnation. When another node then lost its disk, the majority needed the second. A node now takes a believed newcomer's log back before it makes another.
+
+One such case is left, by reasoning alone: the old log stays sound after it is taken back, the newcomer had been made a voter unknown to itself, and a third
+voter is lost for good before the next change. The shard then stalls, and loses nothing. The node could tell from the incarnation that its peers address.

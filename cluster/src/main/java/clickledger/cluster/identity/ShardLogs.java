@@ -54,13 +54,13 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
             if (log != null) {
                 data.rename(current().path(), nextRetiredPath());
             }
-            data.rename(voter.get(), current().path());
-            // A disk that fails now and then gets one more chance, and then a newcomer.
-            log = believeOrRetire(checkpoint, voter.get());
-            if (log != null) {
-                LOG.info("{} takes its vote back: the log of {} is sound after all", shard, log.self());
-            }
-        }
+            log = takeBack(voter.get(), checkpoint);
+}
+// A newcomer may have been made a voter without its own log saying so.
+Optional<String> newcomer = log != null ? Optional.empty() : findRetired(checkpoint, false);
+if (newcomer.isPresent()) {
+log = takeBack(newcomer.get(), checkpoint);
+}
         List<Integer> retired = retiredNumbers();
         for (int i = 1; i <= retired.size() - MAX_RETIRED; i++) {
             // The first was the last to serve. The others never did.
@@ -79,11 +79,25 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
 
     /** The path of a log that was set aside, though it is a voter's, sound and believed. The latest comes first. */
     Optional<String> findRetiredVoter(Base checkpoint) throws IOException {
+return findRetired(checkpoint, true);
+}
+
+/** A disk that fails now and then gets this one more chance. */
+private @Nullable RecoveredLog takeBack(String path, Base checkpoint) throws IOException {
+data.rename(path, current().path());
+RecoveredLog log = believeOrRetire(checkpoint, path);
+if (log != null) {
+LOG.info("{} takes its vote back: the log of {} is sound after all", shard, log.self());
+}
+return log;
+}
+
+private Optional<String> findRetired(Base checkpoint, boolean ofVoter) throws IOException {
         for (int number : retiredNumbers().reversed()) {
             LogFolder folder = new LogFolder(data, retiredPath(number));
             try {
                 RecoveredLog log = folder.recover(checkpoint);
-                if (log.namesSelf() && objection(log).isEmpty()) {
+                if (log.namesSelf() == ofVoter && objection(log).isEmpty()) {
                     return Optional.of(folder.path());
                 }
             } catch (UnreadableException e) {

@@ -253,8 +253,18 @@ class MarksTest {
         assertThat(b.stored.entries()).hasSize(1);
     }
 
-    @Test
-    void aSuccessorThatHasBeenAVoterStays() {
+    /** The others may have made it a voter by an entry that it has yet to get. */
+@Test
+void aSuccessorStaysIfTheLogBeforeItFailsAgain() {
+b.data.makeUnreadableInPlace(b.data.randomFile(SEGMENTS).orElseThrow());
+MemberId successor = b.restart();
+assertThat(successor).isNotEqualTo(voter);
+
+assertThat(b.restart()).isEqualTo(successor);
+}
+
+@Test
+void aSuccessorThatHasBeenAVoterStays() {
         b.data.makeUnreadable(b.data.randomFile(SEGMENTS).orElseThrow());
         MemberId successor = b.restart();
         b.write(new Write.Entries(0, List.of(new Entry.Change(1, Voters.of(List.of(successor))))));
