@@ -1,6 +1,7 @@
 package clickledger.cli.node;
 
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.machine.GivingWay;
 import clickledger.server.node.Node;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ public final class NodeCommand implements Callable<Integer> {
     /** Never returns, unless the node fails to start. */
     public static void run(NodeConfig config, Node.Environment environment) throws IOException, InterruptedException {
         Node node = Node.start(config, environment);
+        GivingWay.start();
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
         Thread.currentThread().join();
     }

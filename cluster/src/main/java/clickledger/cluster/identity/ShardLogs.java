@@ -55,12 +55,12 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
                 data.rename(current().path(), nextRetiredPath());
             }
             log = takeBack(voter.get(), checkpoint);
-}
-// A newcomer may have been made a voter without its own log saying so.
-Optional<String> newcomer = log != null ? Optional.empty() : findRetired(checkpoint, false);
-if (newcomer.isPresent()) {
-log = takeBack(newcomer.get(), checkpoint);
-}
+        }
+        // A newcomer may have been made a voter without its own log saying so.
+        Optional<String> newcomer = log != null ? Optional.empty() : findRetired(checkpoint, false);
+        if (newcomer.isPresent()) {
+            log = takeBack(newcomer.get(), checkpoint);
+        }
         List<Integer> retired = retiredNumbers();
         for (int i = 1; i <= retired.size() - MAX_RETIRED; i++) {
             // The first was the last to serve. The others never did.
@@ -79,20 +79,20 @@ log = takeBack(newcomer.get(), checkpoint);
 
     /** The path of a log that was set aside, though it is a voter's, sound and believed. The latest comes first. */
     Optional<String> findRetiredVoter(Base checkpoint) throws IOException {
-return findRetired(checkpoint, true);
-}
+        return findRetired(checkpoint, true);
+    }
 
-/** A disk that fails now and then gets this one more chance. */
-private @Nullable RecoveredLog takeBack(String path, Base checkpoint) throws IOException {
-data.rename(path, current().path());
-RecoveredLog log = believeOrRetire(checkpoint, path);
-if (log != null) {
-LOG.info("{} takes its vote back: the log of {} is sound after all", shard, log.self());
-}
-return log;
-}
+    /** A disk that fails now and then gets this one more chance. */
+    private @Nullable RecoveredLog takeBack(String path, Base checkpoint) throws IOException {
+        data.rename(path, current().path());
+        RecoveredLog log = believeOrRetire(checkpoint, path);
+        if (log != null) {
+            LOG.info("{} takes its vote back: the log of {} is sound after all", shard, log.self());
+        }
+        return log;
+    }
 
-private Optional<String> findRetired(Base checkpoint, boolean ofVoter) throws IOException {
+    private Optional<String> findRetired(Base checkpoint, boolean ofVoter) throws IOException {
         for (int number : retiredNumbers().reversed()) {
             LogFolder folder = new LogFolder(data, retiredPath(number));
             try {

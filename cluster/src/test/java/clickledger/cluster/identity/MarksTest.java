@@ -254,17 +254,17 @@ class MarksTest {
     }
 
     /** The others may have made it a voter by an entry that it has yet to get. */
-@Test
-void aSuccessorStaysIfTheLogBeforeItFailsAgain() {
-b.data.makeUnreadableInPlace(b.data.randomFile(SEGMENTS).orElseThrow());
-MemberId successor = b.restart();
-assertThat(successor).isNotEqualTo(voter);
+    @Test
+    void aSuccessorStaysIfTheLogBeforeItFailsAgain() {
+        b.data.makeUnreadableInPlace(b.data.randomFile(SEGMENTS).orElseThrow());
+        MemberId successor = b.restart();
+        assertThat(successor).isNotEqualTo(voter);
 
-assertThat(b.restart()).isEqualTo(successor);
-}
+        assertThat(b.restart()).isEqualTo(successor);
+    }
 
-@Test
-void aSuccessorThatHasBeenAVoterStays() {
+    @Test
+    void aSuccessorThatHasBeenAVoterStays() {
         b.data.makeUnreadable(b.data.randomFile(SEGMENTS).orElseThrow());
         MemberId successor = b.restart();
         b.write(new Write.Entries(0, List.of(new Entry.Change(1, Voters.of(List.of(successor))))));
