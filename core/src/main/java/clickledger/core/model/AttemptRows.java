@@ -44,12 +44,25 @@ public final class AttemptRows {
             byte[] source,
             int sourceLength) {
         ClickIds.pack(clickId, 0, clickIdLength, rows);
+        appendAfterId(rows, advertiserId, adId, eventTimeMs, costMicros, source, 0, sourceLength);
+    }
+
+    /** Ends the row whose packed id was written last. */
+    public static void appendAfterId(
+            ByteWriter rows,
+            long advertiserId,
+            long adId,
+            long eventTimeMs,
+            long costMicros,
+            byte[] source,
+            int sourceOffset,
+            int sourceLength) {
         rows.writeUnsigned(advertiserId);
         rows.writeUnsigned(adId);
         rows.writeUnsigned(eventTimeMs);
         rows.writeUnsigned(costMicros);
         rows.writeUnsigned(sourceLength + 1L);
-        rows.write(source, 0, Math.max(0, sourceLength));
+        rows.write(source, sourceOffset, Math.max(0, sourceLength));
     }
 
     public static byte[] pack(List<Attempt> attempts) {

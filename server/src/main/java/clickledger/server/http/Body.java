@@ -49,13 +49,13 @@ final class Body {
         if (length > maxBytes - size) {
             throw tooLarge();
         }
-        if (bytes.length == 0 && length > 0 && spare != null && spare.bytes.length >= expectedBytes) {
+        if (bytes.length == 0 && length > 0 && spare != null && spare.bytes.length >= expectedBytes + Bytes.SLACK) {
             lease.charge(spare.bytes.length);
             bytes = spare.bytes;
             spare.bytes = EMPTY;
         }
-        if (length > bytes.length - size) {
-            bytes = grow(bytes, Math.max(size + length, Math.min(expectedBytes, doubled(size))));
+        if (length > 0 && length + Bytes.SLACK > bytes.length - size) {
+            bytes = grow(bytes, Math.max(size + length, Math.min(expectedBytes, doubled(size))) + Bytes.SLACK);
         }
         content.getBytes(content.readerIndex(), bytes, size, length);
         size += length;

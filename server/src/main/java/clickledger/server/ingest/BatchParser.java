@@ -52,7 +52,7 @@ final class BatchParser {
 
     /** Throws a {@link Problem} if the body has too many items, or if they can't be told apart. */
     static void parse(Bytes body, BodyFormat format, ParsedBatch<?> batch) {
-        if (!ItemScanner.scan(body.array(), startOf(body), body.length(), format, batch)) {
+        if (!ItemScanner.scan(body, startOf(body), format, batch)) {
             batch.clear();
             parseByJackson(body, format, batch);
         }

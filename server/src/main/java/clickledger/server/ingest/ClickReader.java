@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.Partitions;
@@ -18,10 +19,8 @@ final class ClickReader extends ItemReader<ClickPart> {
     private static final int MAX_SOURCE_CHARACTERS = 128;
 
     private final String currency;
-    private final byte[] clickId = new byte[ClickIds.MAX_LENGTH];
-    private final byte[] source = new byte[MAX_SOURCE_CHARACTERS * FieldReader.MAX_UTF8_BYTES_PER_CHARACTER];
-    private int clickIdLength;
-    private int sourceLength;
+    private final Text clickId = new Text();
+    private final Text source = new Text();
     private long advertiserId;
     private long adId;
     private long eventTimeMs;
@@ -36,19 +35,19 @@ final class ClickReader extends ItemReader<ClickPart> {
     @Override
     void readField(int field, String name, JsonValue json, FieldReader values) {
         switch (field) {
-            case CLICK_ID -> clickIdLength = values.clickId(name, json, clickId);
+            case CLICK_ID -> values.clickId(name, json, clickId);
             case ADVERTISER_ID -> advertiserId = values.id(name, json);
             case AD_ID -> adId = values.id(name, json);
             case EVENT_TIME -> eventTimeMs = values.timeMs(name, json);
             case COST_MICROS -> costMicros = values.costMicros(name, json);
-            case SOURCE -> sourceLength = values.utf8(name, json, MAX_SOURCE_CHARACTERS, source);
+            case SOURCE -> values.utf8(name, json, MAX_SOURCE_CHARACTERS, source);
             default -> values.requireCurrency(name, json, currency);
         }
     }
 
     @Override
     int partition() {
-        return Partitions.ofClickId(clickId, 0, clickIdLength);
+        return Partitions.ofClickId(clickId.array(), clickId.offset(), clickId.length());
     }
 
     @Override
@@ -58,15 +57,16 @@ final class ClickReader extends ItemReader<ClickPart> {
 
     @Override
     void addTo(ClickPart part, int index) {
-        AttemptRows.append(
-                part.rowsFor(index),
-                clickId,
-                clickIdLength,
+        ByteWriter rows = part.rowsFor(index);
+        ClickIds.pack(clickId.array(), clickId.offset(), clickId.length(), rows);
+        AttemptRows.appendAfterId(
+                rows,
                 advertiserId,
                 adId,
                 eventTimeMs,
                 costMicros,
-                source,
-                has(SOURCE) ? sourceLength : AttemptRows.NO_SOURCE);
+                source.array(),
+                source.offset(),
+                has(SOURCE) ? source.length() : AttemptRows.NO_SOURCE);
     }
 }

@@ -11,23 +11,19 @@ import tools.jackson.core.JsonToken;
 
 /** Checks and converts a field's value. A good value makes no object; a bad one a {@link Problem}. */
 final class FieldReader {
-    static final int MAX_UTF8_BYTES_PER_CHARACTER = 4;
-
     private static final long MAX_COST_MICROS = 1_000_000_000_000L;
 
     private final MutableDateTimeBuffer time = new MutableDateTimeBuffer();
 
-    /** Copies a click id into {@code into}, and returns its length. */
-    int clickId(String name, JsonValue json, byte[] into) {
+    void clickId(String name, JsonValue json, Text into) {
         requireString(name, json);
         int length = json.length();
         if (length == 0 || length > ClickIds.MAX_LENGTH) {
             throw Problem.invalid(name + " has " + length + " characters; it must have 1 to " + ClickIds.MAX_LENGTH);
         }
-        if (!json.copyPrintable(ClickIds.MAX_LENGTH, into)) {
+        if (!json.putPrintable(into)) {
             throw unprintable(name, json.text());
         }
-        return length;
     }
 
     long id(String name, JsonValue json) {
@@ -74,15 +70,12 @@ final class FieldReader {
         }
     }
 
-    /** Copies text of up to {@code maxCharacters} into {@code into} as UTF-8, and returns the number of bytes. */
-    int utf8(String name, JsonValue json, int maxCharacters, byte[] into) {
+    void utf8(String name, JsonValue json, int maxCharacters, Text into) {
         requireString(name, json);
-        if (json.copyPrintable(maxCharacters, into)) {
-            return json.length();
+        if (json.length() > maxCharacters || !json.putPrintable(into)) {
+            byte[] encoded = text(name, json, maxCharacters).getBytes(UTF_8);
+            into.set(encoded, 0, encoded.length);
         }
-        byte[] encoded = text(name, json, maxCharacters).getBytes(UTF_8);
-        System.arraycopy(encoded, 0, into, 0, encoded.length);
-        return encoded.length;
     }
 
     /** Text of up to {@code maxCharacters} Unicode code points. */

@@ -1,8 +1,9 @@
 package clickledger.server.ingest;
 
-import static clickledger.server.ingest.JsonBytes.DECLINED;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import clickledger.server.http.Bytes;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -15,6 +16,10 @@ import tools.jackson.core.ObjectReadContext;
  */
 final class ItemScanner implements JsonValue {
     private static final int MAX_DIGITS = 18;
+    /** Bounds the memory of a layout. */
+    private static final int MAX_LAYOUT_BYTES = 4 << 10;
+    /** Where items differ more often than this, learning their layouts costs more than it saves. */
+    private static final int MAX_LAYOUTS = 4;
 
     private final byte[] body;
     private final int end;
@@ -23,23 +28,27 @@ final class ItemScanner implements JsonValue {
     private final ItemReader<?> reader;
     private final FieldNames names;
 
+    /** Of the last item that was read by its names. */
+    private ItemLayout.@Nullable Piece layout;
+
+    private int layoutsLeft = MAX_LAYOUTS;
     private char[] characters = {};
     private boolean isString;
     private int valueStart;
     private int valueEnd;
 
-    private ItemScanner(byte[] body, int end, BodyFormat format, ParsedBatch<?> batch) {
-        this.body = body;
-        this.end = end;
+    private ItemScanner(Bytes bytes, BodyFormat format, ParsedBatch<?> batch) {
+        body = bytes.array();
+        end = bytes.length();
         this.batch = batch;
-        json = new JsonBytes(body, format == BodyFormat.NDJSON);
+        json = new JsonBytes(bytes, format == BodyFormat.NDJSON);
         reader = batch.reader();
         names = reader.names();
     }
 
     /** Whether it has added all of the body's items. If not, the batch must be cleared. */
-    static boolean scan(byte[] body, int start, int end, BodyFormat format, ParsedBatch<?> batch) {
-        ItemScanner scanner = new ItemScanner(body, end, format, batch);
+    static boolean scan(Bytes body, int start, BodyFormat format, ParsedBatch<?> batch) {
+        ItemScanner scanner = new ItemScanner(body.withSlack(), format, batch);
         try {
             return switch (format) {
                 case JSON -> scanner.scanJson(start);
@@ -83,23 +92,63 @@ final class ItemScanner implements JsonValue {
         return at >= end || body[at] == '\n' || body[at] == '\r';
     }
 
-    /** It may run on past the body's end, into whatever the array holds there. */
     private int scanItem(int start) {
-        if (json.byteAt(start) != '{') {
-            return DECLINED;
-        }
+        int stop = layout == null ? json.declined : scanByLayout(start);
+        return stop > end ? scanByNames(start) : stop;
+    }
+
+    private int scanByLayout(int start) {
         reader.beginItem();
         int at = start;
+        for (ItemLayout.Piece piece = layout; piece != null; piece = piece.next) {
+            if (!piece.isAt(json, at)) {
+                return json.declined;
+            }
+            at += piece.length;
+            if (piece.field != ItemLayout.NO_VALUE) {
+                at = scanValue(piece.field, at);
+            }
+        }
+        return at;
+    }
+
+    /** Learns the layout from the second item on, since many bodies have but one. */
+    private int scanByNames(int start) {
+        if (json.byteAt(start) != '{') {
+            return json.declined;
+        }
+        ItemLayout learned = batch.items() > 0 && layoutsLeft-- > 0 ? new ItemLayout(json) : null;
+        reader.beginItem();
+        int at = start;
+        int afterValue = start;
         int field = FieldNames.UNKNOWN;
         do {
             int name = json.skipBlanks(at + 1);
             field = names.find(json.wordAt(name), json.wordAt(name + Long.BYTES), field);
-            at = field == FieldNames.UNKNOWN
-                    ? json.skipValue(json.skipName(name))
-                    : scanField(field, json.skip(':', name + names.quotedLength(field)));
-            at = json.skipBlanks(at);
+            int value = field == FieldNames.UNKNOWN
+                    ? json.skipName(name)
+                    : json.skip(':', name + names.quotedLength(field));
+            if (value > end || value - start > MAX_LAYOUT_BYTES) {
+                learned = null;
+            }
+            if (learned != null) {
+                learned.add(afterValue, value, field);
+            }
+            afterValue = scanValue(field, value);
+            at = json.skipBlanks(afterValue);
         } while (json.byteAt(at) == ',');
-        return json.byteAt(at) == '}' ? at + 1 : DECLINED;
+        if (json.byteAt(at) != '}') {
+            return json.declined;
+        }
+        if (learned != null && at - start <= MAX_LAYOUT_BYTES) {
+            learned.add(afterValue, at + 1, ItemLayout.NO_VALUE);
+            layout = learned.first();
+        }
+        return at + 1;
+    }
+
+    private int scanValue(int field, int start) {
+        return field == FieldNames.UNKNOWN ? json.skipValue(start) : scanField(field, start);
     }
 
     private int scanField(int field, int start) {
@@ -122,7 +171,7 @@ final class ItemScanner implements JsonValue {
     private int scanRareField(int field, int start) {
         int stop = json.skipValue(start);
         if (stop > end) {
-            return DECLINED;
+            return json.declined;
         }
         if (body[start] == 'n') {
             reader.addNull(field);
@@ -147,7 +196,7 @@ final class ItemScanner implements JsonValue {
 
     @Override
     public long whole() {
-        return json.digits(valueStart, valueEnd);
+        return json.digitsValue();
     }
 
     @Override
@@ -172,8 +221,8 @@ final class ItemScanner implements JsonValue {
     }
 
     @Override
-    public boolean copyPrintable(int maxLength, byte[] into) {
-        System.arraycopy(body, valueStart, into, 0, Math.min(length(), maxLength));
-        return length() <= maxLength;
+    public boolean putPrintable(Text into) {
+        into.set(body, valueStart, length());
+        return true;
     }
 }

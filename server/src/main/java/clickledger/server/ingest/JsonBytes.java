@@ -1,18 +1,17 @@
 package clickledger.server.ingest;
 
+import clickledger.server.http.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /**
- * Finds where JSON's values end, eight bytes at a time. Each method takes a position and gives a later one, or {@link #DECLINED}
- * for anything that is rare or wrong. Past the end of the array, and at {@code DECLINED}, every byte reads as zero, which no
- * JSON holds. So a failure passes through all later steps, and is tested for once.
+ * Finds where JSON's values end, eight bytes at a time. Each method takes a position and gives a later one, or {@link #declined}
+ * for anything that is rare or wrong. At the body's end and at {@code declined} lies a zero, which no JSON holds. So no step
+ * looks out for the end, and a failure passes through all later steps and is tested for once.
  */
 final class JsonBytes {
-    static final int DECLINED = Integer.MAX_VALUE - (1 << 10);
-
     /** Far below Jackson's limits, so that it alone enforces those. */
     static final int MAX_TEXT_BYTES = 8 << 10;
 
@@ -27,22 +26,31 @@ final class JsonBytes {
     private static final long[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
     };
 
+    /** The one position past the body's end. */
+    final int declined;
+
     private final byte[] bytes;
     private final long blanks;
+    private long digitsValue;
 
-    /** @param inOneLine whether a line's end is no blank */
-    JsonBytes(byte[] bytes, boolean inOneLine) {
-        this.bytes = bytes;
+    /**
+     * @param body has its {@link Bytes#SLACK}, which is overwritten
+     * @param inOneLine whether a line's end is no blank
+     */
+    JsonBytes(Bytes body, boolean inOneLine) {
+        bytes = body.array();
+        declined = body.length() + 1;
         blanks = inOneLine ? SPACES : SPACES | LINE_ENDS;
+        WORDS.set(bytes, body.length(), 0L);
     }
 
     int byteAt(int at) {
-        return at < bytes.length ? bytes[at] & 0xFF : 0;
+        return bytes[at] & 0xFF;
     }
 
     /** Eight bytes, the first of them lowest. */
     long wordAt(int at) {
-        return at <= bytes.length - Long.BYTES ? (long) WORDS.get(bytes, at) : lastWord(at);
+        return (long) WORDS.get(bytes, at);
     }
 
     int skipBlanks(int from) {
@@ -56,7 +64,7 @@ final class JsonBytes {
     /** Passes the mark, and the blanks around it. */
     int skip(char mark, int from) {
         int at = skipBlanks(from);
-        return byteAt(at) == mark ? skipBlanks(at + 1) : DECLINED;
+        return byteAt(at) == mark ? skipBlanks(at + 1) : declined;
     }
 
     /** Stops at a quote, a backslash, or what is not printable ASCII. */
@@ -76,33 +84,39 @@ final class JsonBytes {
         }
     }
 
+    /** Also reads them, for {@link #digitsValue}. */
     int skipDigits(int from) {
-        for (int at = from; ; at += Long.BYTES) {
+        int at = from;
+        long value = 0;
+        int count;
+        do {
             long digits = wordAt(at) ^ '0' * ONES;
-            long stops = ((digits + (0x80 - 10) * ONES) | digits) & TOPS;
-            if (stops != 0) {
-                return at + (Long.numberOfTrailingZeros(stops) >>> 3);
-            }
-        }
+            count = Long.numberOfTrailingZeros(((digits + (0x80 - 10) * ONES) | digits) & TOPS) >>> 3;
+            // In two steps, since a shift by 64 would be one by 0.
+            int halfShift = Integer.SIZE - 4 * count;
+            value = value * POWERS_OF_TEN[count] + valueOf(digits << halfShift << halfShift);
+            at += count;
+        } while (count == Long.BYTES);
+        digitsValue = value;
+        return at;
     }
 
-    /** The value of one to eighteen digits. */
-    long digits(int from, int to) {
-        long value = 0;
-        for (int at = from; at < to; at += Long.BYTES) {
-            int count = Math.min(Long.BYTES, to - at);
-            long digits = (wordAt(at) & 0x0F * ONES) << (Long.SIZE - Byte.SIZE * count);
-            long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF_00FF_00FF_00FFL;
-            long fours = (pairs * 100 + (pairs >>> 16)) & 0x0000_FFFF_0000_FFFFL;
-            value = value * POWERS_OF_TEN[count] + ((fours * 10_000 + (fours >>> 32)) & 0xFFFF_FFFFL);
-        }
-        return value;
+    /** Of the digits that were skipped last, if they were at most eighteen. */
+    long digitsValue() {
+        return digitsValue;
+    }
+
+    /** Takes one digit in each byte. */
+    private static long valueOf(long digits) {
+        long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00FF_00FF_00FF_00FFL;
+        long fours = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000_FFFF_0000_FFFFL;
+        return (fours * (1 + (10_000L << 32))) >>> 32;
     }
 
     /** Passes a field's name, if it is plain, and its colon. */
     int skipName(int from) {
-        int quote = byteAt(from) == '"' ? skipPlainText(from + 1) : DECLINED;
-        return byteAt(quote) == '"' && quote - from < MAX_TEXT_BYTES ? skip(':', quote + 1) : DECLINED;
+        int quote = byteAt(from) == '"' ? skipPlainText(from + 1) : declined;
+        return byteAt(quote) == '"' && quote - from < MAX_TEXT_BYTES ? skip(':', quote + 1) : declined;
     }
 
     int skipValue(int from) {
@@ -122,29 +136,29 @@ final class JsonBytes {
     }
 
     private int skipMembers(int from, char closing, int depth) {
-        int at = depth > MAX_DEPTH ? DECLINED : skipBlanks(from + 1);
-        for (boolean first = true; at != DECLINED && byteAt(at) != closing; first = false) {
+        int at = depth > MAX_DEPTH ? declined : skipBlanks(from + 1);
+        for (boolean first = true; at != declined && byteAt(at) != closing; first = false) {
             int member = first ? at : skip(',', at);
             at = skipBlanks(skipValue(closing == '}' ? skipName(member) : member, depth));
         }
-        return at == DECLINED ? DECLINED : at + 1;
+        return at == declined ? declined : at + 1;
     }
 
     private int skipString(int from) {
         int at = skipPlainText(from + 1);
-        while (at != DECLINED && byteAt(at) != '"') {
+        while (at != declined && byteAt(at) != '"') {
             at = skipPlainText(byteAt(at) == '\\' ? skipEscape(at) : skipWideCharacter(at));
         }
-        return at - from < MAX_TEXT_BYTES ? at + 1 : DECLINED;
+        return at != declined && at - from < MAX_TEXT_BYTES ? at + 1 : declined;
     }
 
     private int skipEscape(int from) {
         if (byteAt(from + 1) != 'u') {
-            return "\"\\/bfnrt".indexOf(byteAt(from + 1)) < 0 ? DECLINED : from + 2;
+            return "\"\\/bfnrt".indexOf(byteAt(from + 1)) < 0 ? declined : from + 2;
         }
         for (int at = from + 2; at < from + 6; at++) {
             if (!HexFormat.isHexDigit(byteAt(at))) {
-                return DECLINED;
+                return declined;
             }
         }
         return from + 6;
@@ -165,7 +179,7 @@ final class JsonBytes {
         for (int at = from + 1; sound && at < end; at++) {
             sound = (byteAt(at) & 0xC0) == 0x80;
         }
-        return sound ? end : DECLINED;
+        return sound ? end : declined;
     }
 
     private int skipNumber(int from) {
@@ -177,28 +191,20 @@ final class JsonBytes {
         if (byteAt(at) == 'e' || byteAt(at) == 'E') {
             at = skipSomeDigits(byteAt(at + 1) == '+' || byteAt(at + 1) == '-' ? at + 2 : at + 1);
         }
-        return at != DECLINED && at - from < MAX_NUMBER_BYTES ? at : DECLINED;
+        return at != declined && at - from < MAX_NUMBER_BYTES ? at : declined;
     }
 
     private int skipSomeDigits(int from) {
         int end = skipDigits(from);
-        return end > from ? end : DECLINED;
+        return end > from ? end : declined;
     }
 
     private int skipWord(String word, int from) {
         for (int i = 0; i < word.length(); i++) {
             if (byteAt(from + i) != word.charAt(i)) {
-                return DECLINED;
+                return declined;
             }
         }
         return from + word.length();
-    }
-
-    private long lastWord(int from) {
-        long word = 0;
-        for (int at = bytes.length - 1; at >= from; at--) {
-            word = word << Byte.SIZE | (bytes[at] & 0xFF);
-        }
-        return word;
     }
 }

@@ -22,6 +22,6 @@ interface JsonValue {
 
     int length();
 
-    /** Copies a string that is at most {@code maxLength} long, and tells whether all of it is printable ASCII. */
-    boolean copyPrintable(int maxLength, byte[] into);
+    /** Tells whether all of a string is printable ASCII, and if so makes it that text. */
+    boolean putPrintable(Text into);
 }

@@ -39,15 +39,16 @@ record ParsedValue(JsonParser json) implements JsonValue {
     }
 
     @Override
-    public boolean copyPrintable(int maxLength, byte[] into) {
+    public boolean putPrintable(Text into) {
         char[] text = characters();
         int offset = offset();
         int length = length();
-        int outside = maxLength - length;
+        byte[] bytes = into.fill(length);
+        int outside = 0;
         for (int i = 0; outside >= 0 && i < length; i++) {
             char c = text[offset + i];
             outside = (c - ' ') | ('~' - c);
-            into[i] = (byte) c;
+            bytes[i] = (byte) c;
         }
         return outside >= 0;
     }

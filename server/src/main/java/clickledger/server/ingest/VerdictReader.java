@@ -2,7 +2,6 @@ package clickledger.server.ingest;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.Partitions;
 import clickledger.core.model.Verdict;
@@ -32,8 +31,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     private static final int MAX_REASON_CHARACTERS = 1_024;
 
     private final String author;
-    private final byte[] clickId = new byte[ClickIds.MAX_LENGTH];
-    private int clickIdLength;
+    private final Text clickId = new Text();
     private String verdictId = "";
     private Action action = Action.VOID;
     private String reason = "";
@@ -55,7 +53,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
                     throw Problem.invalid(name + " is empty");
                 }
             }
-            case CLICK_ID -> clickIdLength = values.clickId(name, json, clickId);
+            case CLICK_ID -> values.clickId(name, json, clickId);
             case ACTION -> action = Values.choice(name, values.text(name, json, MAX_ID_CHARACTERS), Action.class);
             case REASON -> reason = values.text(name, json, MAX_REASON_CHARACTERS);
             case ADVERTISER_ID -> advertiserId = values.id(name, json);
@@ -66,7 +64,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
 
     @Override
     int partition() {
-        return Partitions.ofClickId(clickId, 0, clickIdLength);
+        return Partitions.ofClickId(clickId.array(), clickId.offset(), clickId.length());
     }
 
     @Override
@@ -80,7 +78,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
                 index,
                 new Verdict(
                         verdictId,
-                        new String(clickId, 0, clickIdLength, US_ASCII),
+                        new String(clickId.array(), clickId.offset(), clickId.length(), US_ASCII),
                         action == Action.VOID ? Verdict.Action.VOID : Verdict.Action.RETRACT,
                         has(REASON) ? reason : null,
                         has(EVENT_TIME) ? eventTimeMs : null,

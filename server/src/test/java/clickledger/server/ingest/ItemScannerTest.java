@@ -98,7 +98,7 @@ class ItemScannerTest {
         int scanned = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
             Random random = new Random(seed);
-            Case odd = new Case(random, seed % 2 == 0 ? 0.1 : 0);
+            Case odd = new Case(random, seed % 2 == 0 ? 0.1 / (1 + seed % 3) : 0);
             byte[] body = switch (seed % 8) {
                 case 1 -> Arrays.copyOf(odd.body, random.nextInt(odd.body.length));
                 case 2, 3, 5, 7 -> Mutator.damage(odd.body, random);
@@ -116,12 +116,18 @@ class ItemScannerTest {
         final BodyFormat format;
         final byte[] body;
 
+        /** Chooses an item's order and blanks. Most items start it from the same seed, and so share a layout. */
+        private final Random layout = new Random(0);
+
+        private final long layoutSeed;
+
         Case(Random random, double oddShare) {
             this.random = random;
+            layoutSeed = random.nextLong();
             verdicts = random.nextInt(4) == 0;
             format = random.nextBoolean() ? BodyFormat.JSON : BodyFormat.NDJSON;
             List<String> items = Stream.generate(() -> item(oddShare))
-                    .limit(random.nextInt(1, 4))
+                    .limit(random.nextInt(1, 7))
                     .toList();
             String text = format == BodyFormat.NDJSON
                     ? String.join(pick(List.of("\n", "\r\n", "\r", " \n\n")), items) + pick(List.of("", "\n"))
@@ -138,12 +144,12 @@ class ItemScannerTest {
         }
 
         boolean isScanned(byte[] bytes) {
-            return ItemScanner.scan(bytes, 0, bytes.length, format, newBatch());
+            return ItemScanner.scan(Bytes.of(bytes), 0, format, newBatch());
         }
 
         /** Behind the body its array holds nothing, or the rest of the body that it was made from. */
         void compare(byte[] bytes, int seed) {
-            byte[] array = Arrays.copyOf(body, Math.max(body.length, bytes.length));
+            byte[] array = Arrays.copyOf(body, Math.max(body.length, bytes.length) + Bytes.SLACK);
             System.arraycopy(bytes, 0, array, 0, bytes.length);
             List<Object> expected = outcome(batch -> BatchParser.parseByJackson(Bytes.of(bytes), format, batch));
             for (Bytes given : List.of(Bytes.of(bytes), new Bytes(array, bytes.length))) {
@@ -176,6 +182,7 @@ class ItemScannerTest {
         }
 
         private String item(double oddShare) {
+            layout.setSeed(random.nextInt(5) == 0 ? random.nextLong() : layoutSeed);
             Map<String, String> values = new TreeMap<>();
             values.put(
                     "click_id",
@@ -209,8 +216,8 @@ class ItemScannerTest {
             fields.add(
                     random.nextDouble() < 3 * oddShare
                             ? pick(List.of("\"other\":", "\"ad\\u005fid\":")) + pick(ODD_VALUES)
-                            : pick(UNKNOWN_FIELDS));
-            Collections.shuffle(fields, random);
+                            : UNKNOWN_FIELDS.get(layout.nextInt(UNKNOWN_FIELDS.size())));
+            Collections.shuffle(fields, layout);
             return "{" + blank() + String.join(blank() + "," + blank(), fields) + blank() + "}";
         }
 
@@ -220,7 +227,9 @@ class ItemScannerTest {
         }
 
         private String blank() {
-            return pick(List.of("", "", "", " ", format == BodyFormat.JSON ? "\r\n\t" : "\t "));
+            List<String> blanks =
+                    List.of("", "", "", "", " ", " ".repeat(11), format == BodyFormat.JSON ? "\r\n\t" : "\t ");
+            return blanks.get(layout.nextInt(blanks.size()));
         }
 
         private String pick(List<String> choices) {
