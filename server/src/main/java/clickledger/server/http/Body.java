@@ -3,7 +3,6 @@ package clickledger.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,7 +35,7 @@ final class Body {
         this.lease = lease;
         this.maxBytes = maxBytes;
         gzipped = isGzip(head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity"));
-        long declared = HttpUtil.getContentLength(head, -1L);
+        long declared = KnownHead.contentLength(head);
         if (declared > maxBytes) {
             throw tooLarge();
         }

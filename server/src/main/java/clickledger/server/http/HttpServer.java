@@ -11,8 +11,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
@@ -33,9 +31,6 @@ public final class HttpServer implements AutoCloseable {
 
     private static final AttributeKey<ConnectionTable.Seat> SEAT = AttributeKey.valueOf("seat");
     private static final int BACKLOG = 16_384;
-    private static final int MAX_LINE_BYTES = 4 << 10;
-    private static final int MAX_HEADER_BYTES = 12 << 10;
-    private static final int MAX_CHUNK_BYTES = 64 << 10;
     /** Short enough that a large write is still answered in time. */
     private static final int MAX_WAITING_LARGE_BODIES = 32;
     /** A few seconds of work, so that a handshake which is begun ends before its client gives up. */
@@ -146,19 +141,10 @@ public final class HttpServer implements AutoCloseable {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
         }
-        HttpDecoderConfig decoding = new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_LINE_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES)
-                .setMaxChunkSize(MAX_CHUNK_BYTES);
+        channel.pipeline().addLast(new HttpResponseEncoder());
         Connection connection = new Connection(channel, seat, dispatcher, limits);
-        HttpRequestDecoder decoder = new HttpRequestDecoder(decoding) {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-                connection.bytesArrived();
-                super.channelRead(context, bytes);
-            }
-        };
-        channel.pipeline().addLast(new HttpResponseEncoder(), decoder, connection);
+        KnownHead.Table heads = ((NetworkLoop) channel.eventLoop()).knownHeads;
+        channel.pipeline().addLast(new RequestDecoder(heads, connection::bytesArrived), connection);
     }
 
     private void stopThreads() {

@@ -9,7 +9,9 @@ final class MemoryBudget {
     private final long limit;
     private final int heldPerFree;
     private final AtomicLong used = new AtomicLong();
-    private final Map<String, Long> usedByToken = new ConcurrentHashMap<>();
+    private final AtomicLong usedWithoutToken = new AtomicLong();
+    /** At most one entry for each token that the node knows. */
+    private final Map<String, AtomicLong> usedByToken = new ConcurrentHashMap<>();
 
     /** A token may hold {@code heldPerFree} times as much as it leaves free, so each further one still finds room. */
     MemoryBudget(long limit, int heldPerFree) {
@@ -23,18 +25,18 @@ final class MemoryBudget {
 
     /** What one request holds of the budget. One thread uses it at a time. */
     final class Lease {
-        private String token = Caller.NOBODY;
+        private AtomicLong usedByCaller = usedWithoutToken;
         private long held;
 
         /** Call it while nothing is held. */
         void assignTo(Caller caller) {
-            token = caller.name();
+            usedByCaller = usedByToken.computeIfAbsent(caller.name(), _ -> new AtomicLong());
         }
 
         /** Refuses early what could not be {@link #take taken} now. */
         void requireRoom(long bytes) {
             long left = limit - used.get() - bytes;
-            if (bytes > 0 && usedByToken.getOrDefault(token, 0L) + bytes > heldPerFree * left) {
+            if (bytes > 0 && usedByCaller.get() + bytes > heldPerFree * left) {
                 throw Problem.overloaded("this node has no memory for more requests of this token now; send it again");
             }
         }
@@ -49,7 +51,7 @@ final class MemoryBudget {
         void charge(long bytes) {
             if (bytes != 0) {
                 used.addAndGet(bytes);
-                usedByToken.merge(token, bytes, (before, more) -> before + more == 0 ? null : before + more);
+                usedByCaller.addAndGet(bytes);
                 held += bytes;
             }
         }

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 /** A network thread. Under load it works in rounds, which {@link PacedIo} times. */
 public final class NetworkLoop extends SingleThreadIoEventLoop {
     final Body.Spare spareBody = new Body.Spare();
+    final KnownHead.Table knownHeads = new KnownHead.Table();
 
     private final Executor endOfRound = this::atEndOfRound;
 

@@ -1,12 +1,17 @@
 package clickledger.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import clickledger.cluster.machine.Elapsed;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -15,6 +20,7 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -31,12 +37,20 @@ final class ReplyWriter {
     private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
+    private static final byte[] USUAL_HEAD =
+            ("HTTP/1.1 200 OK\r\ncontent-type: " + Json.CONTENT_TYPE + "\r\ncontent-length: ").getBytes(US_ASCII);
+
     private final Channel channel;
+    /** What is written here is not seen by Netty's encoder. */
+    private final ChannelHandlerContext pastEncoder;
+
     private long untakenBytes;
     private long untakenSinceMs;
 
+    /** The channel has its encoder already. */
     ReplyWriter(Channel channel) {
         this.channel = channel;
+        pastEncoder = channel.pipeline().context(HttpResponseEncoder.class);
     }
 
     void writeContinue() {
@@ -46,6 +60,9 @@ final class ReplyWriter {
 
     /** Completes when the whole answer has left. The caller flushes. */
     ChannelFuture write(Exchange exchange, Reply reply) {
+        if (isUsual(exchange, reply)) {
+            return send(pastEncoder, encodeUsual(reply.body()), reply.body().length);
+        }
         HttpResponseStatus status = HttpResponseStatus.valueOf(reply.status());
         Reply.Chunks rest = reply.rest();
         // HTTP/1.0 has no chunks, so there the end of the connection ends the body.
@@ -58,6 +75,7 @@ final class ReplyWriter {
         if (rest == null || exchange.headOnly) {
             var content = exchange.headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(reply.body());
             return send(
+                    channel,
                     new DefaultFullHttpResponse(
                             HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE),
                     content.readableBytes());
@@ -77,7 +95,7 @@ final class ReplyWriter {
     }
 
     private void stream(byte[] piece, Reply.Chunks rest, ChannelPromise done) {
-        send(Unpooled.wrappedBuffer(piece), piece.length).addListener(sent -> {
+        send(channel, Unpooled.wrappedBuffer(piece), piece.length).addListener(sent -> {
             if (sent.isSuccess()) {
                 pull(rest, done);
             } else {
@@ -109,16 +127,37 @@ final class ReplyWriter {
                         channel.eventLoop()));
     }
 
-    private ChannelFuture send(Object message, int contentBytes) {
+    private ChannelFuture send(ChannelOutboundInvoker to, Object message, int contentBytes) {
         long bytes = contentBytes + 1L;
         if (untakenBytes == 0) {
             untakenSinceMs = Elapsed.nowMs();
         }
         untakenBytes += bytes;
-        return channel.write(message).addListener(_ -> {
+        return to.write(message).addListener(_ -> {
             untakenBytes -= bytes;
             untakenSinceMs = Elapsed.nowMs();
         });
+    }
+
+    /** Whether it answers a batch, and needs no headers but its type and length. */
+    private static boolean isUsual(Exchange exchange, Reply reply) {
+        return exchange.takesBatches()
+                && exchange.keepAlive
+                && exchange.version.isKeepAliveDefault()
+                && reply.status() == 200
+                && reply.rest() == null
+                && reply.headers().isEmpty()
+                && reply.contentType().equals(Json.CONTENT_TYPE);
+    }
+
+    /** One buffer that the socket takes as it is. */
+    private ByteBuf encodeUsual(byte[] body) {
+        byte[] length = (body.length + "\r\n\r\n").getBytes(US_ASCII);
+        return channel.alloc()
+                .ioBuffer(USUAL_HEAD.length + length.length + body.length)
+                .writeBytes(USUAL_HEAD)
+                .writeBytes(length)
+                .writeBytes(body);
     }
 
     private static HttpHeaders headersOf(Exchange exchange, Reply reply) {

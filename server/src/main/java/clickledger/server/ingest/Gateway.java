@@ -6,6 +6,7 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.Shards;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Id;
+import clickledger.server.http.Json;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -25,11 +26,6 @@ public final class Gateway {
     private static final int SHORTEST_BEAT_MS = 10;
     private static final int LONGEST_BEAT_MS = 50;
     private static final int SHARDS_PER_BEAT_MS = 2;
-
-    /** For senders that don't batch, writing this answer anew would be a tenth of a request's work. */
-    private static final WriteAnswer ONE_CLICK_ACCEPTED = new WriteAnswer(1, 0, null, 0, 0, List.of());
-
-    private static final Reply ONE_CLICK_REPLY = Reply.json(ONE_CLICK_ACCEPTED);
 
     private final String currency;
     private final Intake<ClickPart> clicks;
@@ -93,6 +89,6 @@ public final class Gateway {
 
     private static Reply reply(WriteAnswer answer, ItemCounts counts) {
         counts.add(answer);
-        return answer.equals(ONE_CLICK_ACCEPTED) ? ONE_CLICK_REPLY : Reply.json(answer.httpStatus(), answer);
+        return Reply.of(answer.httpStatus(), Json.CONTENT_TYPE, answer.toJson());
     }
 }

@@ -1,8 +1,11 @@
 package clickledger.server.ingest;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;
+import clickledger.server.http.Json;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record WriteAnswer(
         int accepted, int duplicate, @Nullable Integer pending, int rejected, int retry, List<ItemResult> results) {
+    private static final int USUAL_BYTES = 40;
 
     /** What became of an item that was not accepted. */
     public enum Status {
@@ -164,6 +168,25 @@ public record WriteAnswer(
         }
         return new WriteAnswer(
                 items - results.size(), duplicate, countsPending ? pending : null, rejected, retry, results);
+    }
+
+    /** Clicks that are all accepted or plain duplicates need no escapes, and are written without Jackson's overhead. */
+    byte[] toJson() {
+        if (pending != null || duplicate != results.size()) {
+            return Json.write(this);
+        }
+        StringBuilder json = new StringBuilder(USUAL_BYTES * (2 + duplicate));
+        json.append("{\"accepted\":").append(accepted).append(",\"duplicate\":").append(duplicate);
+        json.append(",\"rejected\":0,\"retry\":0,\"results\":[");
+        String comma = "";
+        for (ItemResult result : results) {
+            if (result.code() != null) {
+                return Json.write(this);
+            }
+            json.append(comma).append("{\"index\":").append(result.index()).append(",\"status\":\"duplicate\"}");
+            comma = ",";
+        }
+        return json.append("]}").toString().getBytes(ISO_8859_1);
     }
 
     /** 200 only if a client that reads nothing else loses nothing. */

@@ -152,6 +152,27 @@ class ConnectionTest {
     }
 
     @Test
+    void aRepeatedHeadIsJudgedAfreshEachTime() throws IOException {
+        start(PATIENT);
+        RawConnection connection = connect();
+        for (String id : List.of("a", "a-longer-one")) {
+            RawConnection.Response answer = connection.send(post(click(id))).read();
+            assertThat(answer.headers()).containsOnlyKeys("content-type", "content-length");
+            assertThat(answer.body()).contains("\"accepted\":1");
+        }
+        assertThat(connection
+                        .send(post(click("b")).replace(FakeCluster.ADMIN, "x"))
+                        .read()
+                        .status())
+                .isEqualTo(401);
+        assertThat(connection.send(post(click("c"))).read().status()).isEqualTo(200);
+
+        assertThat(connection.send(POST + "Content-Length: 20000000\r\n\r\n").rest())
+                .startsWith("HTTP/1.1 413");
+        assertThat(cluster.attempts).hasSize(3);
+    }
+
+    @Test
     void takesChunksAfterSayingContinue() throws IOException {
         start(PATIENT);
         String body = click("a");

@@ -1,0 +1,91 @@
+package clickledger.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Netty's decoder, which is passed by when a request's head repeats the connection's {@link KnownHead}. */
+final class RequestDecoder extends HttpRequestDecoder {
+    private static final int MAX_LINE_BYTES = 4 << 10;
+    private static final int MAX_HEADER_BYTES = 12 << 10;
+    private static final int MAX_CHUNK_BYTES = 64 << 10;
+    /** A sender with an id or a date in each head is not worth watching. */
+    private static final int MAX_UNUSED_HEADS = 4;
+
+    private final KnownHead.Table heads;
+    private final Runnable bytesArrived;
+
+    private @Nullable KnownHead known;
+    private int unusedHeads;
+    /** Whether Netty has no part of a request. */
+    private boolean nettyIsIdle = true;
+    /** Of a request that Netty has not seen. */
+    private int bodyBytesLeft;
+
+    RequestDecoder(KnownHead.Table heads, Runnable bytesArrived) {
+        super(new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(MAX_CHUNK_BYTES));
+        this.heads = heads;
+        this.bytesArrived = bytesArrived;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+        bytesArrived.run();
+        super.channelRead(context, bytes);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+        if (bodyBytesLeft > 0) {
+            readBody(in, out);
+            return;
+        }
+        KnownHead.Repeat repeat = nettyIsIdle && known != null ? known.readRepeat(in) : null;
+        if (repeat == null) {
+            decodeByNetty(context, in, out);
+        } else {
+            unusedHeads = 0;
+            bodyBytesLeft = repeat.bodyBytes;
+            out.add(repeat);
+        }
+    }
+
+    private void readBody(ByteBuf in, List<Object> out) {
+        int length = Math.min(Math.min(bodyBytesLeft, MAX_CHUNK_BYTES), in.readableBytes());
+        bodyBytesLeft -= length;
+        ByteBuf piece = in.readRetainedSlice(length);
+        out.add(
+                bodyBytesLeft > 0
+                        ? new DefaultHttpContent(piece)
+                        : new DefaultLastHttpContent(piece, EmptyHttpHeaders.INSTANCE));
+    }
+
+    private void decodeByNetty(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+        int start = in.readerIndex();
+        super.decode(context, in, out);
+        if (nettyIsIdle
+                && unusedHeads < MAX_UNUSED_HEADS
+                && !out.isEmpty()
+                && out.getFirst() instanceof HttpRequest head) {
+            KnownHead learned = heads.learn(head, in.slice(start, in.readerIndex() - start));
+            if (learned != null) {
+                known = learned;
+                unusedHeads++;
+            }
+        }
+        nettyIsIdle = !out.isEmpty()
+                && out.getLast() instanceof LastHttpContent last
+                && last.decoderResult().isSuccess();
+    }
+}
