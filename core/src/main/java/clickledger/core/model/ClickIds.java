@@ -13,8 +13,8 @@ import java.nio.ByteOrder;
  */
 public final class ClickIds {
     public static final int MAX_LENGTH = 128;
+    public static final int UUID_LENGTH = 36;
 
-    private static final int UUID_LENGTH = 36;
     private static final int UUID_BYTES = 16;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -70,8 +70,8 @@ public final class ClickIds {
         INTS.set(text, at + 5, (int) characters);
     }
 
-    /** The eight characters of a 32-bit value. */
-    private static long hexDigits(long value) {
+    /** The eight characters of a 32-bit value, the first in the highest byte. */
+    public static long hexDigits(long value) {
         long shorts = (value | value << 16) & 0x0000_FFFF_0000_FFFFL;
         long bytes = (shorts | shorts << 8) & 0x00FF_00FF_00FF_00FFL;
         return charactersOf((bytes | bytes << 4) & 0xF * EACH_BYTE);
@@ -102,8 +102,24 @@ public final class ClickIds {
             System.arraycopy(packed, offset + 1, into, intoOffset, tag);
             return tag;
         }
-        long high = (long) LONGS.get(packed, offset + 1);
-        long low = (long) LONGS.get(packed, offset + 1 + Long.BYTES);
+        return unpackUuid(uuidHigh(packed, offset), uuidLow(packed, offset), into, intoOffset);
+    }
+
+    public static boolean isUuid(byte[] packed, int offset) {
+        return packed[offset] == 0;
+    }
+
+    /** The first 16 digits of a packed UUID. */
+    public static long uuidHigh(byte[] packed, int offset) {
+        return (long) LONGS.get(packed, offset + 1);
+    }
+
+    public static long uuidLow(byte[] packed, int offset) {
+        return (long) LONGS.get(packed, offset + 1 + Long.BYTES);
+    }
+
+    /** Writes the UUID's text at {@code intoOffset} and returns its length. */
+    public static int unpackUuid(long high, long low, byte[] into, int intoOffset) {
         LONGS.set(into, intoOffset, hexDigits(high >>> 32));
         putTwoGroups(into, intoOffset + 9, hexDigits(high & 0xFFFF_FFFFL));
         putTwoGroups(into, intoOffset + 19, hexDigits(low >>> 32));

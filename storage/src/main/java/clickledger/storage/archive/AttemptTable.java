@@ -5,7 +5,6 @@ import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import java.util.List;
 
 /** The columns of an attempts file. */
@@ -17,7 +16,7 @@ final class AttemptTable {
             new Column("click_id", Column.Kind.KEY, false),
             Column.integer("advertiser_id"),
             Column.integer("ad_id"),
-            Column.integer("event_time_ms"),
+            Column.integer(Column.EVENT_TIME),
             Column.integer("cost_micros"),
             new Column("source", Column.Kind.LABEL, true));
 
@@ -32,26 +31,50 @@ final class AttemptTable {
 
     private AttemptTable() {}
 
-    /** {@code idText} is scratch space for the longest id. */
-    static void write(ParquetWriter out, long position, long stampMs, AttemptRows row, byte[] idText) {
-        out.column(POSITION).add(position);
-        out.column(STAMP).add(stampMs);
-        out.column(CLICK_ID).add(idText, 0, ClickIds.unpack(row.array(), row.start(), idText, 0));
-        out.column(ADVERTISER).add(row.advertiserId());
-        out.column(AD).add(row.adId());
-        out.column(EVENT_TIME).add(row.eventTimeMs());
-        out.column(COST).add(row.costMicros());
-        if (row.sourceLength() == AttemptRows.NO_SOURCE) {
-            out.column(SOURCE).addNull();
-        } else {
-            out.column(SOURCE).add(row.array(), row.end() - row.sourceLength(), row.sourceLength());
+    /** Holds its columns, since finding them costs as much as adding a value. */
+    static final class Writer {
+        private final ParquetWriter out;
+        private final IntegerWriter positions;
+        private final IntegerWriter stampsMs;
+        private final IdWriter clickIds;
+        private final IntegerWriter advertiserIds;
+        private final IntegerWriter adIds;
+        private final IntegerWriter eventTimesMs;
+        private final IntegerWriter costsMicros;
+        private final TextWriter sources;
+
+        Writer(ParquetWriter out) {
+            this.out = out;
+            positions = out.integers(POSITION);
+            stampsMs = out.integers(STAMP);
+            clickIds = out.ids(CLICK_ID);
+            advertiserIds = out.integers(ADVERTISER);
+            adIds = out.integers(AD);
+            eventTimesMs = out.integers(EVENT_TIME);
+            costsMicros = out.integers(COST);
+            sources = out.texts(SOURCE);
         }
-        out.endRow();
+
+        void write(long position, long stampMs, AttemptRows row) {
+            positions.add(position);
+            stampsMs.add(stampMs);
+            clickIds.addPacked(row.array(), row.start());
+            advertiserIds.add(row.advertiserId());
+            adIds.add(row.adId());
+            eventTimesMs.add(row.eventTimeMs());
+            costsMicros.add(row.costMicros());
+            if (row.sourceLength() == AttemptRows.NO_SOURCE) {
+                sources.addNull();
+            } else {
+                sources.add(row.array(), row.end() - row.sourceLength(), row.sourceLength());
+            }
+            out.endRow();
+        }
     }
 
     static ArchivedRows.Row read(ParquetReader in, int row) {
         Attempt attempt = new Attempt(
-                in.text(CLICK_ID, row),
+                in.id(CLICK_ID, row),
                 in.integer(ADVERTISER, row),
                 in.integer(AD, row),
                 in.integer(EVENT_TIME, row),

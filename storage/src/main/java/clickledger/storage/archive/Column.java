@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import java.util.List;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Encoding;
@@ -15,6 +16,9 @@ import org.apache.parquet.format.Type;
  * @param sinceFormat files of an earlier format lack it. Such columns come last in their table
  */
 record Column(String name, Kind kind, boolean optional, int sinceFormat) {
+    /** Both tables have it, and the manifest gives its range. */
+    static final String EVENT_TIME = "event_time_ms";
+
     Column(String name, Kind kind, boolean optional) {
         this(name, kind, optional, 1);
     }
@@ -34,6 +38,10 @@ record Column(String name, Kind kind, boolean optional, int sinceFormat) {
 
     static Column text(String name) {
         return new Column(name, Kind.TEXT, false);
+    }
+
+    static int indexOf(String name, List<Column> schema) {
+        return schema.stream().map(Column::name).toList().indexOf(name);
     }
 
     Column orNull() {

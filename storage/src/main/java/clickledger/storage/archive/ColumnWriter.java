@@ -1,204 +1,150 @@
 package clickledger.storage.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import clickledger.core.io.ByteWriter;
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.parquet.bytes.HeapByteBufferAllocator;
-import org.apache.parquet.column.page.DictionaryPage;
-import org.apache.parquet.column.values.ValuesWriter;
-import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForInteger;
-import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForLong;
-import org.apache.parquet.column.values.dictionary.DictionaryValuesWriter;
-import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridValuesWriter;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.DataPageHeader;
-import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.OffsetIndex;
-import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.PageLocation;
-import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Statistics;
-import org.apache.parquet.io.api.Binary;
-import org.jspecify.annotations.Nullable;
 
-/** Encodes one column's values into pages, and its pages into one chunk per row group. */
-final class ColumnWriter {
+/**
+ * Gathers a page of one column's values, encodes them all at once, and joins the pages into one chunk per row group.
+ * Each kind of column has a subclass.
+ */
+abstract class ColumnWriter {
     /** A column's pages in one row group, with the metadata that finds them in the file. */
-    record Chunk(List<byte[]> pages, ColumnChunk metadata, OffsetIndex index) {}
+    record Chunk(List<byte[]> pages, ColumnChunk metadata, byte[] offsetIndex) {}
 
-    private static final int SLAB_BYTES = 256;
-    private static final int USUAL_PAGE_BYTES = 8 * 1024;
+    /** The longest list whose length Thrift puts in the byte of its elements' type. */
+    private static final int SHORT_LIST = 14;
 
-    /** Once a dictionary is larger, the chunk's further pages do without it. Reading one row decodes it all. */
-    private static final int DICTIONARY_BYTES = 64 * 1024;
+    final Column column;
+    final int pageRows;
 
-    /** The library refuses to write a larger one. The last page adds at most 1,024 texts of a few hundred bytes. */
-    private static final int MAX_DICTIONARY_BYTES = 2 << 20;
+    /** One for each of the page's rows that isn't null: the value, a text's length, or its entry in a dictionary. */
+    final long[] numbers;
 
-    private final Column column;
-    private final boolean hasDictionary;
+    int count;
+
     private final PageEncoder encoder;
-    private final HeapByteBufferAllocator heap = new HeapByteBufferAllocator();
-    private final ValuesWriter presence =
-            new RunLengthBitPackingHybridValuesWriter(1, SLAB_BYTES, USUAL_PAGE_BYTES, heap);
-    private final ValuesWriter numbers;
-    private final ByteWriter text = new ByteWriter(SLAB_BYTES);
-    private final FastByteArrayOutputStream pages = new FastByteArrayOutputStream();
+    private final DeltaWriter deltas = new DeltaWriter();
 
-    private DictionaryValuesWriter dictionary = newDictionary();
-    private boolean usingDictionary;
-    private List<PageLocation> locations = new ArrayList<>();
+    /** For each row of the page, 0 if it is null and otherwise 1. */
+    private final long[] presence;
+
+    private final ByteWriter dictionaryPage = new ByteWriter(0);
+    private final ByteWriter pages = new ByteWriter(0);
+    private final IntArrayList pageSizes = new IntArrayList();
+    private int pageNulls;
+    private int groupNulls;
     private int groupRows;
-    private int nulls;
     private long savedBytes;
-    private long min = Long.MAX_VALUE;
-    private long max = Long.MIN_VALUE;
 
-    ColumnWriter(Column column, boolean hasDictionary, PageEncoder encoder) {
+    ColumnWriter(Column column, int pageRows, PageEncoder encoder) {
         this.column = column;
-        this.hasDictionary = hasDictionary;
+        this.pageRows = pageRows;
         this.encoder = encoder;
-        usingDictionary = hasDictionary;
-        // A text page is its values' lengths, followed by all their bytes.
-        numbers = column.isText()
-                ? new DeltaBinaryPackingValuesWriterForInteger(SLAB_BYTES, USUAL_PAGE_BYTES, heap)
-                : new DeltaBinaryPackingValuesWriterForLong(SLAB_BYTES, USUAL_PAGE_BYTES, heap);
+        numbers = new long[pageRows + RunLengths.GROUP_VALUES];
+        presence = new long[column.optional() ? numbers.length : 0];
+        Arrays.fill(presence, 1);
     }
 
-    void add(long value) {
-        markPresent();
-        numbers.writeLong(value);
-        min = Math.min(min, value);
-        max = Math.max(max, value);
-    }
+    /** Appends the page's values to its content, and tells how it has encoded them. */
+    abstract Encoding writeValues(ByteWriter content);
 
-    void add(byte[] utf8, int offset, int length) {
-        markPresent();
-        if (usingDictionary) {
-            dictionary.writeBytes(Binary.fromReusedByteArray(utf8, offset, length));
-        } else {
-            numbers.writeInteger(length);
-            text.write(utf8, offset, length);
-        }
-    }
+    /** Adds to the chunk what only the subclass knows, and forgets it. */
+    abstract void endGroup(Statistics statistics);
 
-    void add(@Nullable String value) {
-        if (value == null) {
-            addNull();
-        } else {
-            byte[] utf8 = value.getBytes(UTF_8);
-            add(utf8, 0, utf8.length);
-        }
-    }
-
-    void addNull() {
+    final void addNull() {
         if (!column.optional()) {
             throw new IllegalArgumentException(column.name() + " needs a value");
         }
-        presence.writeInteger(0);
-        nulls++;
+        presence[count + pageNulls++] = 0;
     }
 
-    private void markPresent() {
+    void endPage(int rows) {
+        ByteWriter content = encoder.begin();
         if (column.optional()) {
-            presence.writeInteger(1);
+            int lengthAt = content.extend(Integer.BYTES);
+            RunLengths.write(presence, rows, 1, content);
+            littleEndian(content.array()).putInt(lengthAt, content.size() - Integer.BYTES);
+            Arrays.fill(presence, 1);
+            groupNulls += pageNulls;
+            pageNulls = 0;
         }
+        Encoding encoding = writeValues(content);
+        count = 0;
+        addPage(encoding, rows, content.size(), compress(content));
     }
 
-    void endPage(int rows) throws IOException {
-        OutputStream content = encoder.begin();
-        if (column.optional()) {
-            presence.getBytes().writeAllTo(content);
-            presence.reset();
-        }
-        boolean fromDictionary = dictionary.getBufferedSize() > 0;
-        ValuesWriter values = fromDictionary ? dictionary : numbers;
-        values.getBytes().writeAllTo(content);
-        values.reset();
-        content.write(text.array(), 0, text.size());
-        text.truncate(0);
-        usingDictionary &= dictionary.getAllocatedSize() <= DICTIONARY_BYTES;
+    /** What is stored of the page that the encoder holds. */
+    ByteWriter compress(ByteWriter content) {
+        return column.codec() == CompressionCodec.ZSTD ? encoder.compress() : content;
+    }
 
-        int start = pages.length;
-        Encoding encoding = fromDictionary ? Encoding.RLE_DICTIONARY : column.encoding();
-        PageHeader header = new PageHeader()
-                .setType(PageType.DATA_PAGE)
-                .setData_page_header(new DataPageHeader(rows, encoding, Encoding.RLE, Encoding.RLE));
-        savedBytes += encoder.end(header, column.codec(), pages);
-        locations.add(new PageLocation(start, pages.length - start, groupRows));
+    final void writeDeltas(ByteWriter content) {
+        deltas.write(numbers, count, content);
+    }
+
+    final void addPage(Encoding encoding, int rows, int contentBytes, ByteWriter stored) {
+        int start = pages.size();
+        append(encoding, rows, contentBytes, stored, pages);
+        pageSizes.add(pages.size() - start);
         groupRows += rows;
     }
 
+    final void addDictionary(int entries, ByteWriter texts) {
+        ByteWriter content = encoder.begin();
+        content.write(texts.array(), 0, texts.size());
+        append(Encoding.PLAIN, entries, content.size(), compress(content), dictionaryPage);
+    }
+
     /** Ends the row group, whose pages of this column will lie at {@code fileOffset}. */
-    Chunk endChunk(long fileOffset) throws IOException {
-        byte[] dictionaryPage = endDictionary();
-        long dataOffset = fileOffset + dictionaryPage.length;
-        locations.forEach(location -> location.setOffset(dataOffset + location.getOffset()));
+    final Chunk endChunk(long fileOffset) {
+        Statistics statistics = new Statistics().setNull_count(groupNulls);
+        endGroup(statistics);
+        long dataOffset = fileOffset + dictionaryPage.size();
         Chunk chunk = new Chunk(
-                List.of(dictionaryPage, Arrays.copyOf(pages.array, pages.length)),
-                new ColumnChunk(0).setMeta_data(metadata(fileOffset, dataOffset)),
-                new OffsetIndex(locations));
-        pages.reset();
-        locations = new ArrayList<>();
+                List.of(dictionaryPage.toArray(), pages.toArray()),
+                new ColumnChunk(0).setMeta_data(metadata(fileOffset, dataOffset).setStatistics(statistics)),
+                offsetIndex(dataOffset));
+        dictionaryPage.truncate(0);
+        pages.truncate(0);
+        pageSizes.clear();
         groupRows = 0;
-        nulls = 0;
+        groupNulls = 0;
         savedBytes = 0;
-        min = Long.MAX_VALUE;
-        max = Long.MIN_VALUE;
         return chunk;
     }
 
-    /** Empty if no page has used the dictionary. */
-    private byte[] endDictionary() throws IOException {
-        DictionaryPage entries = dictionary.toDictPageAndClose();
-        dictionary = newDictionary();
-        usingDictionary = hasDictionary;
-        ByteArrayOutputStream page = new ByteArrayOutputStream();
-        if (entries != null) {
-            entries.getBytes().writeAllTo(encoder.begin());
-            PageHeader header = new PageHeader()
-                    .setType(PageType.DICTIONARY_PAGE)
-                    .setDictionary_page_header(new DictionaryPageHeader(entries.getDictionarySize(), Encoding.PLAIN));
-            savedBytes += encoder.end(header, column.codec(), page);
-        }
-        return page.toByteArray();
+    static ByteBuffer littleEndian(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    private DictionaryValuesWriter newDictionary() {
-        return new DictionaryValuesWriter.PlainBinaryDictionaryValuesWriter(
-                MAX_DICTIONARY_BYTES,
-                org.apache.parquet.column.Encoding.RLE_DICTIONARY,
-                org.apache.parquet.column.Encoding.PLAIN,
-                heap);
+    private void append(Encoding encoding, int values, int contentBytes, ByteWriter stored, ByteWriter into) {
+        int checksum = ParquetLayout.pageChecksum(stored.array(), 0, stored.size());
+        new PageHeader(encoding, values, contentBytes, stored.size(), checksum).write(into);
+        into.write(stored.array(), 0, stored.size());
+        savedBytes += contentBytes - stored.size();
     }
 
     private ColumnMetaData metadata(long fileOffset, long dataOffset) {
-        Statistics statistics = new Statistics().setNull_count(nulls);
-        if (min <= max) {
-            statistics.setMin_value(plain(min)).setMax_value(plain(max));
-        }
-        long storedBytes = dataOffset - fileOffset + pages.length;
+        long storedBytes = dataOffset - fileOffset + pages.size();
         ColumnMetaData metadata = new ColumnMetaData(
-                        column.type(),
-                        new ArrayList<>(List.of(Encoding.RLE, column.encoding())),
-                        List.of(column.name()),
-                        column.codec(),
-                        groupRows,
-                        storedBytes + savedBytes,
-                        storedBytes,
-                        dataOffset)
-                .setStatistics(statistics);
+                column.type(),
+                new ArrayList<>(List.of(Encoding.RLE, column.encoding())),
+                List.of(column.name()),
+                column.codec(),
+                groupRows,
+                storedBytes + savedBytes,
+                storedBytes,
+                dataOffset);
         if (dataOffset > fileOffset) {
             metadata.getEncodings().addAll(List.of(Encoding.PLAIN, Encoding.RLE_DICTIONARY));
             metadata.setDictionary_page_offset(fileOffset);
@@ -206,10 +152,23 @@ final class ColumnWriter {
         return metadata;
     }
 
-    private static byte[] plain(long value) {
-        return ByteBuffer.allocate(Long.BYTES)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putLong(value)
-                .array();
+    /** A list of each page's offset, size and first row. It is written by hand, as {@link PageHeader} is. */
+    private byte[] offsetIndex(long dataOffset) {
+        ByteWriter out = new ByteWriter(16 * pageSizes.size());
+        out.writeByte(PageHeader.NEXT_LIST);
+        out.writeByte(Math.min(pageSizes.size(), SHORT_LIST + 1) << 4 | PageHeader.STRUCT);
+        if (pageSizes.size() > SHORT_LIST) {
+            out.writeUnsigned(pageSizes.size());
+        }
+        long offset = dataOffset;
+        for (int page = 0; page < pageSizes.size(); page++) {
+            PageHeader.writeField(out, PageHeader.NEXT_LONG, offset);
+            PageHeader.writeField(out, PageHeader.NEXT_INT, pageSizes.getInt(page));
+            PageHeader.writeField(out, PageHeader.NEXT_LONG, (long) page * pageRows);
+            out.writeByte(PageHeader.END_OF_STRUCT);
+            offset += pageSizes.getInt(page);
+        }
+        out.writeByte(PageHeader.END_OF_STRUCT);
+        return out.toArray();
     }
 }

@@ -1,12 +1,8 @@
 package clickledger.storage.archive;
 
 import clickledger.core.clicks.archive.RowsDigest;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import org.apache.parquet.bytes.ByteBufferInputStream;
-import org.apache.parquet.column.values.ValuesReader;
-import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
-import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridValuesReader;
+import clickledger.core.io.ByteReader;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One page of one column. Rows are numbered within the file, and are cheapest to read in rising order. */
@@ -16,54 +12,54 @@ final class DataPage {
         T of(byte[] utf8, int offset, int length);
     }
 
-    /** Receives a column's values. */
-    interface Codes {
-        void accept(int row, long code);
-    }
-
     private static final int NULL = -1;
 
+    private final boolean isText;
     private final byte[] bytes;
     private final int firstRow;
     private final int rows;
     private final int valuesStart;
     private final @Nullable Dictionary dictionary;
 
-    /** Each row's value, by its number in the page or the dictionary. Absent if that is the row's own number. */
-    private final int @Nullable [] valueOfRow;
+    /** Each row's value, by its number in the page. Absent if no row is null. */
+    private int @Nullable [] valueOfRow;
 
+    private int values;
     private @Nullable DeltaReader numbers;
 
-    /** Where each value of a text column starts, and the last ends. */
-    private int @Nullable [] textBounds;
+    /** Each value's entry in the dictionary. Without one, where its text ends. */
+    private long @Nullable [] places;
 
-    /** @param bytes padded as {@link DeltaReader} needs */
-    DataPage(Column column, byte[] bytes, int offset, int firstRow, int rows, @Nullable Dictionary dictionary)
-            throws IOException {
-        this.bytes = bytes;
+    private int textsStart;
+
+    /** @param content padded as {@link BitPacking} needs */
+    DataPage(Column column, ByteReader content, int firstRow, int rows, @Nullable Dictionary dictionary) {
         this.firstRow = firstRow;
         this.rows = rows;
         this.dictionary = dictionary;
-        if (column.optional() || dictionary != null) {
-            ByteBufferInputStream in =
-                    ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes, offset, bytes.length - offset));
-            valueOfRow = column.optional() ? readPresence(in, rows) : new int[rows];
-            valuesStart = offset + (int) in.position();
-            if (dictionary != null) {
-                readEntries(in, valueOfRow);
-            }
-        } else {
-            valueOfRow = null;
-            valuesStart = offset;
+        isText = column.isText();
+        bytes = content.array();
+        values = rows;
+        if (column.optional()) {
+            readPresence(content);
         }
+        valuesStart = content.position();
     }
 
     boolean has(int row) {
         return row >= firstRow && row - firstRow < rows;
     }
 
+    boolean hasNulls() {
+        return valueOfRow != null;
+    }
+
     boolean isNull(int row) {
         return valueOf(row) == NULL;
+    }
+
+    int endRow() {
+        return firstRow + rows;
     }
 
     long integer(int row) {
@@ -74,73 +70,77 @@ final class DataPage {
     }
 
     <T> T text(int row, Text<T> as) {
+        if (places == null) {
+            places = readPlaces(new long[values]);
+        }
         int value = valueOf(row);
         if (dictionary != null) {
-            return dictionary.text(value, as);
+            return dictionary.text((int) places[value], as);
         }
-        if (textBounds == null) {
-            textBounds = readTextBounds();
-        }
-        return as.of(bytes, textBounds[value], textBounds[value + 1] - textBounds[value]);
+        int start = value == 0 ? textsStart : (int) places[value - 1];
+        return as.of(bytes, start, (int) places[value] - start);
     }
 
-    int endRow() {
-        return firstRow + rows;
-    }
-
-    /** Gives each row that is not null, in order. A text is given as its {@link RowsDigest#code}. */
-    void forEachCode(boolean isText, Codes codes) {
-        long[] values = dictionary != null
-                ? dictionary.codes()
-                : isText ? codesOf(bytes, readTextBounds()) : new DeltaReader(bytes, valuesStart).readAll();
-        for (int row = 0; row < rows; row++) {
-            int value = valueOfRow == null ? row : valueOfRow[row];
-            if (value != NULL) {
-                codes.accept(firstRow + row, values[value]);
+    /** Gives the values that are not null, a text as its {@link RowsDigest#code}, and tells how many they are. */
+    int readCodes(long[] into) {
+        if (!isText) {
+            readNumbers(into);
+        } else if (dictionary != null) {
+            long[] codes = dictionary.codes();
+            readPlaces(into);
+            for (int value = 0; value < values; value++) {
+                into[value] = codes[(int) into[value]];
+            }
+        } else {
+            readPlaces(into);
+            for (int value = 0, start = textsStart; value < values; value++) {
+                int end = (int) into[value];
+                into[value] = RowsDigest.code(bytes, start, end - start);
+                start = end;
             }
         }
-    }
-
-    private static long[] codesOf(byte[] texts, int[] bounds) {
-        long[] codes = new long[bounds.length - 1];
-        for (int value = 0; value < codes.length; value++) {
-            codes[value] = RowsDigest.code(texts, bounds[value], bounds[value + 1] - bounds[value]);
-        }
-        return codes;
+        return values;
     }
 
     private int valueOf(int row) {
         return valueOfRow == null ? row - firstRow : valueOfRow[row - firstRow];
     }
 
-    /** A text page is its values' lengths, followed by all their bytes. */
-    private int[] readTextBounds() {
-        DeltaReader lengths = new DeltaReader(bytes, valuesStart);
-        long[] all = lengths.readAll();
-        int[] bounds = new int[all.length + 1];
-        bounds[0] = lengths.end();
-        for (int value = 0; value < all.length; value++) {
-            bounds[value + 1] = bounds[value] + (int) all[value];
+    /** Tells where they end. */
+    private int readNumbers(long[] into) {
+        DeltaReader all = new DeltaReader(bytes, valuesStart);
+        if (all.count() != values) {
+            throw new IllegalArgumentException("a page has " + all.count() + " values for " + values + " rows");
         }
-        return bounds;
+        all.readAll(into);
+        return all.end();
     }
 
-    private static int[] readPresence(ByteBufferInputStream in, int rows) throws IOException {
-        ValuesReader presence = new RunLengthBitPackingHybridValuesReader(1);
-        presence.initFromPage(rows, in);
-        int[] values = new int[rows];
-        for (int row = 0, present = 0; row < rows; row++) {
-            values[row] = presence.readInteger() == 0 ? NULL : present++;
+    /** Without a dictionary, a text page is its values' lengths, followed by all their bytes. */
+    private long[] readPlaces(long[] into) {
+        if (dictionary != null) {
+            RunLengths.read(new ByteReader(bytes, valuesStart + 1, bytes.length), bytes[valuesStart], into, values);
+            return into;
         }
-        return values;
+        textsStart = readNumbers(into);
+        long end = textsStart;
+        for (int value = 0; value < values; value++) {
+            end += into[value];
+            into[value] = end;
+        }
+        return into;
     }
 
-    private static void readEntries(ByteBufferInputStream in, int[] valueOfRow) throws IOException {
-        RunLengthBitPackingHybridDecoder entries = new RunLengthBitPackingHybridDecoder(in.read(), in);
-        for (int row = 0; row < valueOfRow.length; row++) {
-            if (valueOfRow[row] != NULL) {
-                valueOfRow[row] = entries.readInt();
-            }
+    private void readPresence(ByteReader content) {
+        int start = content.position() + Integer.BYTES;
+        content.seek(start + (int) BitPacking.valueAt(bytes, (long) content.position() * Byte.SIZE, Integer.SIZE));
+        if (RunLengths.isAllOnes(new ByteReader(bytes, start, content.position()), rows)) {
+            return;
         }
+        long[] presence = new long[rows];
+        RunLengths.read(new ByteReader(bytes, start, content.position()), 1, presence, rows);
+        values = 0;
+        valueOfRow = new int[rows];
+        Arrays.setAll(valueOfRow, row -> presence[row] == 0 ? NULL : values++);
     }
 }

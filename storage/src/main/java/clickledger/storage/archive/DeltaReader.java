@@ -1,20 +1,12 @@
 package clickledger.storage.archive;
 
 import clickledger.core.io.ByteReader;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /**
  * Walks a page's DELTA_BINARY_PACKED values, and no further than it is asked to. parquet-java's reader unpacks the whole
  * page into an array first, which costs ten times as much when one value is wanted.
  */
 final class DeltaReader {
-    /** The array must have this many bytes after the values, since they are read a word at a time. */
-    static final int PADDING_BYTES = Long.BYTES + 1;
-
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
     private final byte[] bytes;
     private final ByteReader in;
     private final int miniblocksABlock;
@@ -30,7 +22,7 @@ final class DeltaReader {
     private int valuesLeft;
     private long nextBit;
 
-    /** Stands on the first value, if there is one. */
+    /** Stands on the first value, if there is one. The array is padded as {@link BitPacking} needs. */
     DeltaReader(byte[] bytes, int offset) {
         this.bytes = bytes;
         in = new ByteReader(bytes, offset, bytes.length);
@@ -64,20 +56,19 @@ final class DeltaReader {
     }
 
     /** Gives all the values, if it still stands on the first. */
-    long[] readAll() {
-        long[] values = new long[count];
+    void readAll(long[] into) {
         if (count > 0) {
-            values[0] = value;
+            into[0] = value;
         }
-        for (int next = 1; next < count; ) {
+        for (int next = 1; next < count; next += miniblockValues) {
             beginMiniblock();
-            long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - width);
+            long last = into[next - 1];
             long bit = nextBit;
-            for (int end = Math.min(count, next + miniblockValues); next < end; next++, bit += width) {
-                values[next] = values[next - 1] + minDelta + (bitsAt(bit) & mask);
+            for (int i = next, end = Math.min(count, next + miniblockValues); i < end; i++, bit += width) {
+                last += minDelta + (width == 0 ? 0 : BitPacking.valueAt(bytes, bit, width));
+                into[i] = last;
             }
         }
-        return values;
     }
 
     /** Where the values end, once the last has been read. */
@@ -100,20 +91,12 @@ final class DeltaReader {
     }
 
     private long sumOfNext(int values) {
-        long mask = -1L >>> (Long.SIZE - width);
         long sum = 0;
         long bit = nextBit;
         for (int i = 0; i < values; i++, bit += width) {
-            sum += bitsAt(bit) & mask;
+            sum += BitPacking.valueAt(bytes, bit, width);
         }
         nextBit = bit;
         return sum;
-    }
-
-    private long bitsAt(long bit) {
-        int at = (int) (bit >>> 3);
-        int shift = (int) bit & 7;
-        long word = (long) WORDS.get(bytes, at) >>> shift;
-        return width + shift > Long.SIZE ? word | (long) bytes[at + Long.BYTES] << (Long.SIZE - shift) : word;
     }
 }

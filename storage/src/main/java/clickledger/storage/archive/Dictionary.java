@@ -1,33 +1,38 @@
 package clickledger.storage.archive;
 
 import clickledger.core.clicks.archive.RowsDigest;
+import clickledger.core.io.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A dictionary page: each text behind its length. The header's count of them has no checksum, so it isn't used. */
+/** A dictionary page: each text behind its length. */
 final class Dictionary {
     private final byte[] bytes;
     private final IntArrayList starts = IntArrayList.of(0);
 
     private long @Nullable [] codes;
 
-    /** @param bytes padded as {@link DeltaReader} needs */
-    Dictionary(byte[] bytes) {
-        this.bytes = bytes;
+    /** It takes the whole array from its start. */
+    Dictionary(ByteReader content) {
+        bytes = content.array();
         ByteBuffer lengths = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-        for (int at = 0; at < bytes.length - DeltaReader.PADDING_BYTES; ) {
+        for (int at = 0; at < content.remaining(); ) {
             at += Integer.BYTES + lengths.getInt(at);
             starts.add(at);
         }
     }
 
+    int size() {
+        return starts.size() - 1;
+    }
+
     /** Each entry's {@link RowsDigest#code}. */
     long[] codes() {
         if (codes == null) {
-            codes = IntStream.range(0, starts.size() - 1)
+            codes = IntStream.range(0, size())
                     .mapToLong(entry -> this.<Long>text(entry, RowsDigest::code))
                     .toArray();
         }

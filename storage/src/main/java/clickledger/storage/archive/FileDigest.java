@@ -1,86 +1,95 @@
 package clickledger.storage.archive;
 
 import static clickledger.storage.archive.ParquetLayout.GROUP_ROWS;
+import static clickledger.storage.archive.ParquetLayout.PAGE_ROWS;
 
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.io.FileStore;
-import clickledger.core.io.Sha256;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a whole archive file for the digest of its rows, and checks what its writer has said of it. */
+/**
+ * Reads a whole archive file for the digest of its rows, and checks what its writer has said of it. It goes through the
+ * file in order: a row group a column at a time, the positions first.
+ */
 final class FileDigest {
-    private static final int READ_BYTES = 1 << 18;
+    private final long[] weights;
+    private final long[] codes = new long[PAGE_ROWS];
+    private long digest;
+    private long minEventTimeMs = Long.MAX_VALUE;
+    private long maxEventTimeMs = Long.MIN_VALUE;
 
-    private static final int READ_AHEAD_BYTES = 1 << 16;
-
-    private FileDigest() {}
+    private FileDigest(int rows) {
+        weights = new long[Math.min(rows, GROUP_ROWS)];
+    }
 
     static long of(FileStore store, @Nullable ArchiveFile file, List<Column> schema, ReadCache cache) {
         if (file == null) {
             return 0;
         }
-        StoredFile stored = new StoredFile(store, file.ref(), READ_AHEAD_BYTES);
-        stored.check(sha256(stored).equals(file.sha256()), "it has another SHA-256 than its writer says");
-        ParquetReader reader = new ParquetReader(stored, file, schema, cache);
-        Sum sum = new Sum(Math.min(file.rows(), GROUP_ROWS));
+        HashedFile stored = new HashedFile(store, file.ref());
+        // Nothing vouches for the file yet, so its index must not reach the cache.
+        PageIndex index = new PageIndex(stored, schema, file.rows());
+        ParquetReader reader = new ParquetReader(stored, file, schema, cache, index);
+        FileDigest sum = new FileDigest(file.rows());
         for (int first = 0; first < file.rows(); first += GROUP_ROWS) {
-            for (int column = 0; column < schema.size(); column++) {
-                sum.begin(schema.get(column));
-                reader.forEachCode(column, first, Math.min(file.rows(), first + GROUP_ROWS), sum);
+            for (int column = 0; index.has(column); column++) {
+                int end = Math.min(file.rows(), first + GROUP_ROWS);
+                for (int row = first; row < end; ) {
+                    DataPage page = reader.page(column, row);
+                    sum.add(schema.get(column), page, row, stored.parse(() -> page.readCodes(sum.codes)));
+                    row = page.endRow();
+                }
             }
         }
-        LongSummaryStatistics eventTimesMs = sum.eventTimesMs;
+        stored.check(stored.sha256().equals(file.sha256()), "it has another SHA-256 than its writer says");
         stored.check(
-                eventTimesMs.getMin() == file.minEventTimeMs() && eventTimesMs.getMax() == file.maxEventTimeMs(),
+                sum.minEventTimeMs == file.minEventTimeMs() && sum.maxEventTimeMs == file.maxEventTimeMs(),
                 "it has other event times than its writer says");
         return sum.digest;
     }
 
-    private static String sha256(StoredFile file) {
-        MessageDigest digest = Sha256.newDigest();
-        for (long at = 0; at < file.ref().sizeBytes(); at += READ_BYTES) {
-            int length = (int) Math.min(READ_BYTES, file.ref().sizeBytes() - at);
-            digest.update(file.read(at, length), 0, length);
+    private void add(Column column, DataPage page, int firstRow, int values) {
+        int inGroup = firstRow % GROUP_ROWS;
+        if (column.name().equals("position")) {
+            for (int i = 0; i < values; i++) {
+                weights[inGroup + i] = RowsDigest.weight(codes[i]);
+            }
+        } else if (page.hasNulls()) {
+            addAmongNulls(RowsDigest.code(column.name()), page, firstRow);
+        } else {
+            digest += weighedSum(RowsDigest.code(column.name()), codes, values, weights, inGroup);
         }
-        return HexFormat.of().formatHex(digest.digest());
+        if (column.name().equals(Column.EVENT_TIME)) {
+            noteEventTimes(values);
+        }
     }
 
-    /** Takes a row group a column at a time, the positions first. */
-    private static final class Sum implements DataPage.Codes {
-        final LongSummaryStatistics eventTimesMs = new LongSummaryStatistics();
-        long digest;
-
-        private final long[] weights;
-        private long columnCode;
-        private boolean isPosition;
-        private boolean isEventTime;
-
-        Sum(int groupRows) {
-            weights = new long[groupRows];
+    private static long weighedSum(long column, long[] codes, int values, long[] weights, int firstWeight) {
+        long sum = 0;
+        for (int i = 0; i < values; i++) {
+            sum += RowsDigest.ofValue(column, codes[i]) * weights[firstWeight + i];
         }
+        return sum;
+    }
 
-        void begin(Column column) {
-            columnCode = RowsDigest.code(column.name());
-            isPosition = column.name().equals("position");
-            isEventTime = column.name().equals("event_time_ms");
-        }
-
-        @Override
-        public void accept(int row, long code) {
-            int inGroup = row & (GROUP_ROWS - 1);
-            if (isPosition) {
-                weights[inGroup] = RowsDigest.weight(code);
-            } else {
-                digest += RowsDigest.ofValue(columnCode, code) * weights[inGroup];
-            }
-            if (isEventTime) {
-                eventTimesMs.accept(code);
+    private void addAmongNulls(long column, DataPage page, int firstRow) {
+        for (int row = firstRow, value = 0; row < page.endRow(); row++) {
+            if (!page.isNull(row)) {
+                digest += RowsDigest.ofValue(column, codes[value++]) * weights[row % GROUP_ROWS];
             }
         }
+    }
+
+    private void noteEventTimes(int values) {
+        long min = minEventTimeMs;
+        long max = maxEventTimeMs;
+        for (int i = 0; i < values; i++) {
+            min = Math.min(min, codes[i]);
+            max = Math.max(max, codes[i]);
+        }
+        minEventTimeMs = min;
+        maxEventTimeMs = max;
     }
 }

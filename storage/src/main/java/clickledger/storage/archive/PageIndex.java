@@ -1,5 +1,7 @@
 package clickledger.storage.archive;
 
+import clickledger.core.io.ByteReader;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -27,11 +29,12 @@ final class PageIndex {
 
     PageIndex(StoredFile file, List<Column> table, int rows) {
         this.rows = rows;
-        long trailerAt = file.ref().sizeBytes() - TRAILER_BYTES;
-        int footerBytes = ByteBuffer.wrap(file.read(trailerAt, TRAILER_BYTES))
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .getInt();
-        FileMetaData footer = file.parse(file.read(trailerAt - footerBytes, footerBytes), Util::readFileMetaData);
+        long trailerAt = file.ref.sizeBytes() - TRAILER_BYTES;
+        ByteReader trailer = file.read(trailerAt, TRAILER_BYTES);
+        int footerBytes =
+                ByteBuffer.wrap(trailer.array()).order(ByteOrder.LITTLE_ENDIAN).getInt(trailer.position());
+        InputStream footerIn = file.readAsStream(trailerAt - footerBytes, footerBytes);
+        FileMetaData footer = file.parse(() -> Util.readFileMetaData(footerIn));
         layout = layoutOf(file, footer);
         schema = layout.columnsOf(table);
         file.check(
@@ -54,7 +57,7 @@ final class PageIndex {
     }
 
     /** The page that holds the row, as it is stored. */
-    byte[] readPage(StoredFile file, int column, int row) {
+    ByteReader readPage(StoredFile file, int column, int row) {
         int group = row / ParquetLayout.GROUP_ROWS;
         int pageRows = layout.pageRows(schema.get(column));
         int number = group * schema.size() + column;
@@ -68,9 +71,13 @@ final class PageIndex {
         return file.read(chunks.get(number).pagesOffset() + starts[page], starts[page + 1] - starts[page]);
     }
 
+    boolean hasDictionary(int column, int row) {
+        return layout.hasDictionary(schema.get(column)) && chunkAt(column, row).dictionaryOffset() != 0;
+    }
+
     /** The dictionary page of the chunk that holds the row, as it is stored. */
-    byte[] readDictionary(StoredFile file, int column, int row) {
-        Chunk chunk = chunks.get(row / ParquetLayout.GROUP_ROWS * schema.size() + column);
+    ByteReader readDictionary(StoredFile file, int column, int row) {
+        Chunk chunk = chunkAt(column, row);
         return file.read(chunk.dictionaryOffset(), (int) (chunk.pagesOffset() - chunk.dictionaryOffset()));
     }
 
@@ -80,6 +87,10 @@ final class PageIndex {
                 + schema.stream()
                         .mapToInt(column -> Integer.BYTES * (rows / layout.pageRows(column)))
                         .sum();
+    }
+
+    private Chunk chunkAt(int column, int row) {
+        return chunks.get(row / ParquetLayout.GROUP_ROWS * schema.size() + column);
     }
 
     private static ParquetLayout layoutOf(StoredFile file, FileMetaData footer) {
@@ -101,9 +112,9 @@ final class PageIndex {
     }
 
     private static int[] readBounds(StoredFile file, Chunk chunk, int pages) {
-        List<PageLocation> locations = file.parse(
-                        file.read(chunk.indexOffset(), chunk.indexBytes()), Util::readOffsetIndex)
-                .getPage_locations();
+        InputStream in = file.readAsStream(chunk.indexOffset(), chunk.indexBytes());
+        List<PageLocation> locations =
+                file.parse(() -> Util.readOffsetIndex(in)).getPage_locations();
         file.check(locations.size() == pages, "its offset index has the wrong length");
         int[] starts = new int[pages + 1];
         for (int page = 0; page < pages; page++) {

@@ -8,7 +8,6 @@ import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ public final class ParquetArchive implements ArchiveFormat {
         for (ParquetLayout layout : ParquetLayout.values()) {
             try (PendingFile attempts = new PendingFile(layout, AttemptTable.NAME, AttemptTable.SCHEMA);
                     PendingFile verdicts = new PendingFile(layout, VerdictTable.NAME, VerdictTable.SCHEMA)) {
-                segment.scan(new Splitter(attempts, verdicts));
+                segment.scan(new Splitter(new AttemptTable.Writer(attempts.writer()), verdicts.writer()));
                 SegmentInfo info = segment.info();
                 if (attempts.writer().rows() != info.attempts()
                         || verdicts.writer().rows() != info.verdicts()) {
@@ -55,29 +54,15 @@ public final class ParquetArchive implements ArchiveFormat {
                 FileDigest.of(store, segment.verdicts(), VerdictTable.SCHEMA, cache));
     }
 
-    private static final class Splitter implements RawSegment.Visitor {
-        private final PendingFile attempts;
-        private final PendingFile verdicts;
-        private final byte[] idText = new byte[ClickIds.MAX_LENGTH];
-
-        Splitter(PendingFile attempts, PendingFile verdicts) {
-            this.attempts = attempts;
-            this.verdicts = verdicts;
-        }
-
+    private record Splitter(AttemptTable.Writer attempts, ParquetWriter verdicts) implements RawSegment.Visitor {
         @Override
         public void attempt(long position, long stampMs, AttemptRows row) {
-            AttemptTable.write(attempts.writer(), position, stampMs, row, idText);
-            attempts.sawEventTime(row.eventTimeMs());
+            attempts.write(position, stampMs, row);
         }
 
         @Override
         public void verdict(long position, long stampMs, Verdict verdict) {
-            VerdictTable.write(verdicts.writer(), position, stampMs, verdict);
-            Long eventTimeMs = verdict.eventTimeMs();
-            if (eventTimeMs != null) {
-                verdicts.sawEventTime(eventTimeMs);
-            }
+            VerdictTable.write(verdicts, position, stampMs, verdict);
         }
     }
 }

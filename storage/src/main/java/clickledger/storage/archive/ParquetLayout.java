@@ -47,6 +47,10 @@ enum ParquetLayout {
         return column.kind() == Column.Kind.KEY ? keyPageRows : PAGE_ROWS;
     }
 
+    boolean hasUuidPages() {
+        return this == FORMAT_3;
+    }
+
     boolean hasDictionary(Column column) {
         return dictionaries && column.kind() == Column.Kind.LABEL;
     }

@@ -3,20 +3,20 @@ package clickledger.storage.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.ByteWriter;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import java.util.List;
 import java.util.Objects;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single values of a file that {@link ParquetWriter} wrote. One thread only. */
 final class ParquetReader {
-    /** A page, checked and decompressed. */
-    private record Content(PageHeader header, byte[] bytes, int offset) {}
+    /** A page that has passed its checksum, and is not decompressed yet. */
+    private record Stored(PageHeader header, byte[] bytes, int start, int end) {}
 
     private final StoredFile file;
     private final ArchiveFile listed;
@@ -27,20 +27,26 @@ final class ParquetReader {
     /** Each column's latest page, so that rising rows read a page once. */
     private final @Nullable DataPage[] pages;
 
+    /** What each column's pages are decompressed into. */
+    private final @Nullable ByteWriter[] contents;
+
     private @Nullable Dictionary dictionary;
-    private int dictionaryGroup;
+    private int dictionaryGroup = -1;
+    private boolean hasReadId;
 
     ParquetReader(FileStore store, ArchiveFile listed, List<Column> schema, ReadCache cache) {
-        this(new StoredFile(store, listed.ref(), 0), listed, schema, cache);
+        StoredFile file = new StoredFile(store, listed.ref());
+        this(file, listed, schema, cache, cache.pageIndex(listed, () -> new PageIndex(file, schema, listed.rows())));
     }
 
-    ParquetReader(StoredFile file, ArchiveFile listed, List<Column> schema, ReadCache cache) {
+    ParquetReader(StoredFile file, ArchiveFile listed, List<Column> schema, ReadCache cache, PageIndex index) {
         this.file = file;
         this.listed = listed;
         this.schema = schema;
         this.cache = cache;
+        this.index = index;
         pages = new DataPage[schema.size()];
-        index = cache.pageIndex(listed, () -> new PageIndex(file, schema, listed.rows()));
+        contents = new ByteWriter[schema.size()];
     }
 
     /** A column that the file's format lacks is null throughout. */
@@ -61,68 +67,99 @@ final class ParquetReader {
         return page(column, row).text(row, (utf8, offset, length) -> new String(utf8, offset, length, UTF_8));
     }
 
-    /** Gives a column's values in the rows that start and end with a page, as {@link DataPage#forEachCode} does. */
-    void forEachCode(int column, int firstRow, int endRow, DataPage.Codes codes) {
-        for (int row = firstRow; row < endRow; row = page(column, row).endRow()) {
-            page(column, row).forEachCode(schema.get(column).isText(), codes);
-        }
-    }
-
     @Nullable
     String textOrNull(int column, int row) {
         return isNull(column, row) ? null : text(column, row);
     }
 
-    private DataPage page(int column, int row) {
-        DataPage page = pages[column];
-        if (page == null || !page.has(row)) {
+    /** As {@link #text}. Most readers want just one id, so the first is picked from its page if that allows it. */
+    String id(int column, int row) {
+        if (!hasReadId) {
+            hasReadId = true;
             try {
-                page = readPage(column, Objects.checkIndex(row, listed.rows()));
+                Stored page = readStored(column, row);
+                if (UuidPage.is(page.bytes(), page.start(), page.end())) {
+                    return UuidPage.idAt(page.bytes(), page.start(), page.end(), row % UuidPage.ROWS);
+                }
+                decode(column, row, page);
             } catch (DamagedFileException damage) {
-                cache.forget(listed);
-                throw damage;
+                throw forgetting(damage);
             }
-            pages[column] = page;
         }
-        return page;
+        return text(column, row);
     }
 
-    private DataPage readPage(int number, int row) {
+    /** Valid until the column's next page is asked for. */
+    DataPage page(int column, int row) {
+        DataPage page = pages[column];
+        if (page != null && page.has(row)) {
+            return page;
+        }
+        try {
+            readDictionary(column, row);
+            return decode(column, row, readStored(column, row));
+        } catch (DamagedFileException damage) {
+            throw forgetting(damage);
+        }
+    }
+
+    private DamagedFileException forgetting(DamagedFileException damage) {
+        cache.forget(listed);
+        return damage;
+    }
+
+    private Stored readStored(int column, int row) {
+        return check(index.readPage(file, column, Objects.checkIndex(row, listed.rows())));
+    }
+
+    private DataPage decode(int number, int row, Stored stored) {
         Column column = schema.get(number);
         int firstRow = row & -index.layout().pageRows(column);
         int rows = Math.min(index.layout().pageRows(column), listed.rows() - firstRow);
-        Content page = open(column, index.readPage(file, number, row));
-        Encoding encoding = page.header().isSetData_page_header()
-                ? page.header().getData_page_header().getEncoding()
-                : null;
-        file.check(
-                encoding == column.encoding() || encoding == Encoding.RLE_DICTIONARY, "a page has a strange encoding");
-        Dictionary entries = encoding == Encoding.RLE_DICTIONARY ? dictionary(number, row) : null;
-        return file.parse(
-                page.bytes(), _ -> new DataPage(column, page.bytes(), page.offset(), firstRow, rows, entries));
+        boolean hasEntries = stored.header().encoding() == Encoding.RLE_DICTIONARY && index.hasDictionary(number, row);
+        Dictionary entries = hasEntries ? dictionary : null;
+        file.check(hasEntries || stored.header().encoding() == column.encoding(), "a page has a strange encoding");
+        file.check(stored.header().values() == rows, "a page has other rows than its place says");
+        pages[number] = null;
+        ByteWriter kept = contents[number];
+        ByteWriter buffer = kept == null ? new ByteWriter(0) : kept;
+        contents[number] = buffer;
+        DataPage page =
+                file.parse(() -> new DataPage(column, content(column, stored, buffer), firstRow, rows, entries));
+        pages[number] = page;
+        return page;
     }
 
-    /** No table has two columns with dictionaries. */
-    private Dictionary dictionary(int column, int row) {
-        int group = row / ParquetLayout.GROUP_ROWS;
-        if (dictionary == null || group != dictionaryGroup) {
-            Content page = open(schema.get(column), index.readDictionary(file, column, row));
-            dictionary = file.parse(page.bytes(), _ -> new Dictionary(page.bytes()));
+    /** It lies before its chunk's pages. No table has two columns with dictionaries. */
+    private void readDictionary(int column, int row) {
+        int group = Objects.checkIndex(row, listed.rows()) / ParquetLayout.GROUP_ROWS;
+        if (group != dictionaryGroup && index.hasDictionary(column, row)) {
+            Stored stored = check(index.readDictionary(file, column, row));
+            Dictionary read = file.parse(() -> new Dictionary(content(schema.get(column), stored, new ByteWriter(0))));
+            file.check(
+                    stored.header().encoding() == Encoding.PLAIN
+                            && stored.header().values() == read.size(),
+                    "a dictionary has a strange header");
+            dictionary = read;
             dictionaryGroup = group;
         }
-        return dictionary;
     }
 
-    private Content open(Column column, byte[] stored) {
-        return file.parse(stored, in -> {
-            PageHeader header = Util.readPageHeader(in);
-            int length = in.available();
-            int start = stored.length - DeltaReader.PADDING_BYTES - length;
-            file.check(
-                    ParquetLayout.pageChecksum(stored, start, length) == header.getCrc(), "a page fails its checksum");
-            return column.codec() == CompressionCodec.ZSTD
-                    ? new Content(header, cache.decompress(stored, start, length), 0)
-                    : new Content(header, stored, start);
-        });
+    private Stored check(ByteReader in) {
+        PageHeader header = file.parse(() -> PageHeader.read(in));
+        file.check(
+                in.remaining() >= 0
+                        && in.remaining() == header.storedBytes()
+                        && ParquetLayout.pageChecksum(in.array(), in.position(), in.remaining()) == header.checksum(),
+                "a page fails its checksum");
+        return new Stored(header, in.array(), in.position(), in.position() + in.remaining());
+    }
+
+    private ByteReader content(Column column, Stored stored, ByteWriter buffer) {
+        ByteReader content = column.codec() == CompressionCodec.ZSTD
+                ? cache.decompress(stored.bytes(), stored.start(), stored.end() - stored.start(), buffer)
+                : new ByteReader(stored.bytes(), stored.start(), stored.end());
+        file.check(content.remaining() == stored.header().contentBytes(), "a page has another size than it says");
+        return content;
     }
 }

@@ -17,7 +17,7 @@ import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 
 /**
- * Builds a flat Parquet file in memory, from parquet-java's encoders and metadata classes. Its own file writer needs
+ * Builds a flat Parquet file in memory, with parquet-java's classes for the footer. Its own file writer needs
  * Hadoop's classes. Equal rows give equal bytes.
  */
 final class ParquetWriter implements AutoCloseable {
@@ -38,15 +38,21 @@ final class ParquetWriter implements AutoCloseable {
         this.layout = layout;
         shortestPageRows = schema.stream().mapToInt(layout::pageRows).min().orElseThrow();
         this.schema = schema;
-        columns = schema.stream()
-                .map(column -> new ColumnWriter(column, layout.hasDictionary(column), encoder))
-                .toArray(ColumnWriter[]::new);
+        columns = schema.stream().map(this::writerOf).toArray(ColumnWriter[]::new);
         append(ParquetLayout.magic());
     }
 
     /** Add one value to each column, then call {@link #endRow}. */
-    ColumnWriter column(int index) {
-        return columns[index];
+    IntegerWriter integers(int column) {
+        return (IntegerWriter) columns[column];
+    }
+
+    TextWriter texts(int column) {
+        return (TextWriter) columns[column];
+    }
+
+    IdWriter ids(int column) {
+        return (IdWriter) columns[column];
     }
 
     boolean has(int column) {
@@ -55,13 +61,9 @@ final class ParquetWriter implements AutoCloseable {
 
     void endRow() {
         if ((++rows & (shortestPageRows - 1)) == 0) {
-            try {
-                endPages(false);
-                if (rows % ParquetLayout.GROUP_ROWS == 0) {
-                    endGroup(ParquetLayout.GROUP_ROWS);
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+            endPages(false);
+            if (rows % ParquetLayout.GROUP_ROWS == 0) {
+                endGroup(ParquetLayout.GROUP_ROWS);
             }
         }
     }
@@ -72,12 +74,15 @@ final class ParquetWriter implements AutoCloseable {
 
     /** The whole file, in pieces. */
     List<byte[]> finish() {
+        endPages(true);
+        if (rows % ParquetLayout.GROUP_ROWS != 0) {
+            endGroup(rows % ParquetLayout.GROUP_ROWS);
+        }
+        for (ColumnWriter.Chunk chunk : chunks) {
+            chunk.metadata().setOffset_index_offset(sizeBytes).setOffset_index_length(chunk.offsetIndex().length);
+            append(chunk.offsetIndex());
+        }
         try {
-            endPages(true);
-            if (rows % ParquetLayout.GROUP_ROWS != 0) {
-                endGroup(rows % ParquetLayout.GROUP_ROWS);
-            }
-            appendOffsetIndexes();
             appendFooter();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -90,17 +95,29 @@ final class ParquetWriter implements AutoCloseable {
         encoder.close();
     }
 
+    private ColumnWriter writerOf(Column column) {
+        int pageRows = layout.pageRows(column);
+        return switch (column.kind()) {
+            case INTEGER -> new IntegerWriter(column, pageRows, encoder);
+            case KEY -> new IdWriter(column, layout, encoder);
+            case TEXT, LABEL ->
+                layout.hasDictionary(column)
+                        ? new LabelWriter(column, pageRows, encoder)
+                        : new TextWriter(column, pageRows, encoder);
+        };
+    }
+
     /** Ends the pages that are full, or at the end of the file those that are begun. */
-    private void endPages(boolean atEnd) throws IOException {
-        for (int column = 0; column < columns.length; column++) {
-            int pageRows = layout.pageRows(schema.get(column));
+    private void endPages(boolean atEnd) {
+        for (ColumnWriter column : columns) {
+            int pageRows = column.pageRows;
             if ((rows % pageRows != 0) == atEnd) {
-                columns[column].endPage(atEnd ? rows % pageRows : pageRows);
+                column.endPage(atEnd ? rows % pageRows : pageRows);
             }
         }
     }
 
-    private void endGroup(int groupRows) throws IOException {
+    private void endGroup(int groupRows) {
         List<ColumnChunk> metadata = new ArrayList<>();
         long uncompressedBytes = 0;
         for (ColumnWriter column : columns) {
@@ -111,16 +128,6 @@ final class ParquetWriter implements AutoCloseable {
             uncompressedBytes += chunk.metadata().getMeta_data().getTotal_uncompressed_size();
         }
         groups.add(new RowGroup(metadata, uncompressedBytes, groupRows));
-    }
-
-    private void appendOffsetIndexes() throws IOException {
-        ByteArrayOutputStream indexes = new ByteArrayOutputStream();
-        for (ColumnWriter.Chunk chunk : chunks) {
-            int start = indexes.size();
-            Util.writeOffsetIndex(chunk.index(), indexes);
-            chunk.metadata().setOffset_index_offset(sizeBytes + start).setOffset_index_length(indexes.size() - start);
-        }
-        append(indexes.toByteArray());
     }
 
     private void appendFooter() throws IOException {

@@ -12,23 +12,18 @@ import org.jspecify.annotations.Nullable;
 final class PendingFile implements AutoCloseable {
     private final String table;
     private final ParquetWriter writer;
+    private final IntegerWriter eventTimesMs;
     private List<byte[]> parts = List.of();
     private @Nullable String sha256;
-    private long minEventTimeMs = Long.MAX_VALUE;
-    private long maxEventTimeMs = Long.MIN_VALUE;
 
     PendingFile(ParquetLayout layout, String table, List<Column> schema) {
         this.table = table;
         writer = new ParquetWriter(layout, layout.columnsOf(schema));
+        eventTimesMs = writer.integers(Column.indexOf(Column.EVENT_TIME, schema));
     }
 
     ParquetWriter writer() {
         return writer;
-    }
-
-    void sawEventTime(long eventTimeMs) {
-        minEventTimeMs = Math.min(minEventTimeMs, eventTimeMs);
-        maxEventTimeMs = Math.max(maxEventTimeMs, eventTimeMs);
     }
 
     /** Whether it has the bytes of a listed file, or like that one no rows. No row may be added afterwards. */
@@ -53,7 +48,7 @@ final class PendingFile implements AutoCloseable {
         String hash = sha256();
         try (FileStore.Sink sink = store.create(ArchiveNames.of(table, shard, segment, hash))) {
             parts.forEach(sink::write);
-            return new ArchiveFile(sink.finish(), hash, writer.rows(), minEventTimeMs, maxEventTimeMs);
+            return new ArchiveFile(sink.finish(), hash, writer.rows(), eventTimesMs.min(), eventTimesMs.max());
         }
     }
 

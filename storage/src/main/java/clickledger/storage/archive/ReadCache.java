@@ -1,6 +1,8 @@
 package clickledger.storage.archive;
 
 import clickledger.core.clicks.archive.ArchiveFile;
+import clickledger.core.io.ByteReader;
+import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -47,15 +49,19 @@ final class ReadCache {
         return verdictRuns.get(file.ref(), _ -> read.get());
     }
 
-    byte[] decompress(byte[] stored, int offset, int length) {
-        byte[] content = new byte[(int) Zstd.getFrameContentSize(stored, offset, length) + DeltaReader.PADDING_BYTES];
+    /** Replaces the content of {@code into}, and pads it as {@link BitPacking} needs. */
+    ByteReader decompress(byte[] stored, int offset, int length, ByteWriter into) {
+        int size = (int) Zstd.getFrameContentSize(stored, offset, length);
+        into.truncate(0);
+        into.extend(size + BitPacking.PADDING_BYTES);
         ZstdDecompressCtx idle = idleDecompressors.poll();
         ZstdDecompressCtx zstd = idle == null ? new ZstdDecompressCtx() : idle;
         try {
-            zstd.decompressByteArray(content, 0, content.length, stored, offset, length);
+            byte[] content = into.array();
+            return new ByteReader(
+                    content, 0, zstd.decompressByteArray(content, 0, content.length, stored, offset, length));
         } finally {
             idleDecompressors.add(zstd);
         }
-        return content;
     }
 }

@@ -59,7 +59,7 @@ final class SegmentReader implements ArchivedRows.Reader {
 
     @Override
     public String idAt(long position) {
-        return attemptsFile().text(AttemptTable.CLICK_ID, attemptsBefore(position));
+        return attemptsFile().id(AttemptTable.CLICK_ID, attemptsBefore(position));
     }
 
     @Override

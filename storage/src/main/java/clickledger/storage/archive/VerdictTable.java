@@ -4,7 +4,6 @@ import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.Verdict;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /** The columns of a verdicts file. */
 final class VerdictTable {
@@ -16,7 +15,7 @@ final class VerdictTable {
             Column.text("click_id"),
             Column.text("action"),
             Column.text("reason").orNull(),
-            Column.integer("event_time_ms").orNull(),
+            Column.integer(Column.EVENT_TIME).orNull(),
             Column.text("author"),
             Column.integer("advertiser_id").orNull().since(3),
             Column.text("public_reason").orNull().since(3),
@@ -37,28 +36,20 @@ final class VerdictTable {
     private VerdictTable() {}
 
     static void write(ParquetWriter out, long position, long stampMs, Verdict verdict) {
-        out.column(POSITION).add(position);
-        out.column(STAMP).add(stampMs);
-        out.column(VERDICT_ID).add(verdict.verdictId());
-        out.column(CLICK_ID).add(verdict.clickId());
-        out.column(ACTION).add(verdict.action().name().toLowerCase(Locale.ROOT));
-        out.column(REASON).add(verdict.reason());
-        add(out.column(EVENT_TIME), verdict.eventTimeMs());
-        out.column(AUTHOR).add(verdict.author());
+        out.integers(POSITION).add(position);
+        out.integers(STAMP).add(stampMs);
+        out.texts(VERDICT_ID).add(verdict.verdictId());
+        out.texts(CLICK_ID).add(verdict.clickId());
+        out.texts(ACTION).add(verdict.action().name().toLowerCase(Locale.ROOT));
+        out.texts(REASON).add(verdict.reason());
+        out.integers(EVENT_TIME).addOrNull(verdict.eventTimeMs());
+        out.texts(AUTHOR).add(verdict.author());
         if (out.has(RULES_VERSION)) {
-            add(out.column(ADVERTISER), verdict.advertiserId());
-            out.column(PUBLIC_REASON).add(verdict.publicReason());
-            out.column(RULES_VERSION).add(verdict.rulesVersion());
+            out.integers(ADVERTISER).addOrNull(verdict.advertiserId());
+            out.texts(PUBLIC_REASON).add(verdict.publicReason());
+            out.integers(RULES_VERSION).add(verdict.rulesVersion());
         }
         out.endRow();
-    }
-
-    private static void add(ColumnWriter column, @Nullable Long value) {
-        if (value == null) {
-            column.addNull();
-        } else {
-            column.add(value);
-        }
     }
 
     static VerdictRow read(ParquetReader in, int row) {

@@ -2,83 +2,128 @@ package clickledger.storage.archive;
 
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.EntryDigest;
-import clickledger.core.clicks.ids.ArchivedRows;
-import clickledger.core.io.MemoryFileStore;
+import clickledger.core.clicks.archive.RowsDigest;
+import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.DiskFileStore;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.function.LongConsumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
-/** Prints the CPU and the bytes that a row costs in the archive, on one thread and without a disk. */
+/**
+ * Prints the CPU and the bytes that a row costs in the archive, on one thread. The arguments are a folder, and the shape
+ * of the ids: uuid, timed, sequential or long.
+ */
 final class ArchiveBenchmark {
     private static final int ROWS = 1 << 20;
-    private static final String IDS = System.getProperty("ids", "uuid");
-    private static final int LOOKUPS = 2000;
+    private static final int ROUNDS = 11;
+    private static final int LOOKUPS = 20_000;
+
+    /** The rows, packed as a segment's buffer holds them. */
+    private record Packed(byte[] bytes) implements RawSegment {
+        @Override
+        public SegmentInfo info() {
+            return new SegmentInfo(0, 0, ROWS, 0, stampMs(0), stampMs(ROWS - 1));
+        }
+
+        @Override
+        public void scan(Visitor visitor) {
+            AttemptRows cursor = new AttemptRows(bytes);
+            for (int row = 0; cursor.next(); row++) {
+                visitor.attempt(row, stampMs(row), cursor);
+            }
+        }
+    }
 
     private ArchiveBenchmark() {}
 
     public static void main(String[] args) {
         SplittableRandom random = new SplittableRandom(1);
-        SampleSegment rows = traffic(random);
-        byte[] packed = AttemptRows.pack(
-                rows.attempts.stream().map(ArchivedRows.Row::attempt).toList());
+        List<Attempt> rows = IntStream.range(0, ROWS)
+                .mapToObj(row -> attempt(row, args[1], random))
+                .toList();
+        Packed packed = new Packed(AttemptRows.pack(rows));
+        long stamps = IntStream.range(0, ROWS)
+                .mapToLong(
+                        row -> RowsDigest.ofValue(RowsDigest.code("stamp_ms"), stampMs(row)) * RowsDigest.weight(row))
+                .sum();
         ParquetArchive format = new ParquetArchive();
-        for (int round = 0; round < 8; round++) {
-            MemoryFileStore store = new MemoryFileStore();
-            long start = cpuNs();
-            ArchivedSegment segment = format.write(store, ShardId.click(0), rows, null);
-            long writeNs = cpuNs() - start;
-            format.digest(store, segment);
-            long checkNs = cpuNs() - start - writeNs;
-            EntryDigest digest = EntryDigest.of(new AttemptRows(packed));
-            long digestNs = cpuNs() - start - writeNs - checkNs;
-            System.out.printf("digest %d ns (%x), check %d ns, ", digestNs / ROWS, digest.sum(), checkNs / ROWS);
+        try (DiskFileStore store = new DiskFileStore(Path.of(args[0]))) {
+            ArchivedSegment segment = format.write(store, ShardId.click(0), packed, null);
+            EntryDigest entry = EntryDigest.of(new AttemptRows(packed.bytes()));
+            long digest = stamps + entry.sum() + 2 * entry.indexedSum();
+            double write = medianNs(1, _ -> require(format.write(store, ShardId.click(0), packed, null), segment));
+            double check =
+                    medianNs(1, _ -> require(format.digest(store, segment).attempts(), digest));
+            double entries = medianNs(1, _ -> require(EntryDigest.of(new AttemptRows(packed.bytes())), entry));
+            double id = medianNs(
+                    LOOKUPS,
+                    row -> require(
+                            format.open(store, segment).idAt(row), rows.get(row).clickId()));
+            double click = medianNs(
+                    LOOKUPS,
+                    row -> require(
+                            format.open(store, segment).clickAt(row).adId(),
+                            rows.get(row).adId()));
             System.out.printf(
-                    "write %d ns and %.1f bytes a row; an id %.1f us, a click %.1f us, a row of an unopened file %.0f us%n",
-                    writeNs / ROWS,
+                    "a row: %.2f bytes, write %.0f ns, check %.0f ns, entry's digest %.0f ns; reading an id %.1f us, a click %.1f us%n",
                     segment.attempts().ref().sizeBytes() / (double) ROWS,
-                    lookupUs(random, position -> format.open(store, segment).idAt(position)),
-                    lookupUs(random, position -> format.open(store, segment).clickAt(position)),
-                    lookupUs(random, position -> unopened(store, segment).attemptAt(position)));
+                    write / ROWS,
+                    check / ROWS,
+                    entries / ROWS,
+                    id / 1000,
+                    click / 1000);
+            store.delete(segment.attempts().ref().name());
         }
     }
 
-    private static ArchivedRows.Reader unopened(MemoryFileStore store, ArchivedSegment segment) {
-        return new ParquetArchive().open(store, segment);
-    }
-
-    private static double lookupUs(SplittableRandom random, LongConsumer read) {
-        long start = cpuNs();
-        random.longs(LOOKUPS, SampleSegment.FIRST_POSITION, SampleSegment.FIRST_POSITION + ROWS)
-                .forEach(read);
-        return (cpuNs() - start) / 1000.0 / LOOKUPS;
-    }
-
-    /** Random UUIDs, 3 million ads with Zipf skew, a viral ad with 40% of the clicks, and 5% up to 6 h late. */
-    static SampleSegment traffic(SplittableRandom random) {
-        SampleSegment rows = new SampleSegment();
-        for (int i = 0; i < ROWS; i++) {
-            long stampMs = 1_799_150_400_000L + i / 800 * 10L;
-            long rank = random.nextInt(10) < 4 ? 1 : (long) Math.pow(3e6, random.nextDouble());
-            long ad = rank == 1 ? 3_000_001 : rank;
-            long ageMs = random.nextInt(random.nextInt(20) == 0 ? 21_600_000 : 2_000);
-            String id = switch (IDS) {
-                case "sequential" -> "click-" + (7_000_000_000L + i);
-                case "long" ->
-                    "https://ads.example.org/tracking/campaign/" + ad + "/placement/" + new UUID(random.nextLong(), i);
-                default -> new UUID(random.nextLong(), random.nextLong()).toString();
-            };
-            String source = "pub-" + random.nextInt(1000);
-            long cost = 10_000L * (1 + random.nextInt(200));
-            rows.add(stampMs, new Attempt(id, 1 + ad % 400_000, ad, stampMs - ageMs, cost, source));
+    /** The thread's CPU for one call, which is given a random row. */
+    private static double medianNs(int calls, IntConsumer work) {
+        double[] rounds = new double[ROUNDS];
+        for (int round = 0; round < ROUNDS; round++) {
+            long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            new SplittableRandom(round).ints(calls, 0, ROWS).forEach(work);
+            rounds[round] = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start) / (double) calls;
         }
-        return rows;
+        Arrays.sort(rounds);
+        return rounds[ROUNDS / 2];
     }
 
-    private static long cpuNs() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    private static void require(Object actual, Object expected) {
+        if (!actual.equals(expected)) {
+            throw new IllegalStateException(actual + " is not " + expected);
+        }
+    }
+
+    private static long stampMs(int row) {
+        return 1_799_150_400_000L + row / 800 * 10L;
+    }
+
+    /** 3 million ads with Zipf skew, a viral ad with 40% of the clicks, and 5% up to 6 h late. */
+    private static Attempt attempt(int row, String ids, SplittableRandom random) {
+        long rank = random.nextInt(10) < 4 ? 1 : (long) Math.pow(3e6, random.nextDouble());
+        long ad = rank == 1 ? 3_000_001 : rank;
+        long ageMs = random.nextInt(random.nextInt(20) == 0 ? 21_600_000 : 2_000);
+        long variant = random.nextLong() >>> 2 | Long.MIN_VALUE;
+        String id = switch (ids) {
+            case "sequential" -> "click-" + (7_000_000_000L + row);
+            case "timed" ->
+                new UUID((stampMs(row) - ageMs) << 16 | 0x7000 | random.nextInt(0x1000), variant).toString();
+            case "long" ->
+                "x".repeat(64)
+                        + random.longs(4).mapToObj(HexFormat.of()::toHexDigits).reduce("", String::concat);
+            default -> new UUID((random.nextLong() & ~0xF000L) | 0x4000, variant).toString();
+        };
+        long cost = 10_000L * (1 + random.nextInt(200));
+        return new Attempt(id, 1 + ad % 400_000, ad, stampMs(row) - ageMs, cost, "pub-" + random.nextInt(1000));
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import static clickledger.storage.archive.ReleasedBytesTest.listedAs;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,14 +9,16 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.ArchivedRows.Row;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.io.DamagedFileException;
-import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
@@ -35,6 +38,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +65,70 @@ class ParquetArchiveTest {
             assertThat(read.attempts).isEqualTo(rows.attempts);
             assertThat(read.verdicts).isEqualTo(rows.verdicts);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 70_000})
+    void pagesOfEveryShapeAreReadInOrderAndSingly(int attempts) throws Exception {
+        SampleSegment rows = ChangingRows.of(attempts, attempts);
+
+        ArchivedSegment segment = write(rows);
+
+        for (SampleSegment read : List.of(scan(segment), readWithDuckDb(segment))) {
+            assertThat(read.attempts).isEqualTo(rows.attempts);
+            assertThat(read.verdicts).isEqualTo(rows.verdicts);
+        }
+        for (int i = 0; i < attempts; i += 13) {
+            Row row = rows.attempts.get(i);
+            assertThat(format.open(store, segment).idAt(row.position()))
+                    .isEqualTo(row.attempt().clickId());
+        }
+    }
+
+    @Test
+    void onlyRandomUuidsGetTheFixedCode() throws Exception {
+        SplittableRandom random = new SplittableRandom(1);
+        SampleSegment rows = new SampleSegment();
+        for (int i = 0; i < 40_000; i++) {
+            UUID id = new UUID(i < 16_384 ? 7 : random.nextLong(), random.nextLong());
+            rows.add(START_MS, new Attempt(id.toString(), 1, 1, START_MS, 1, null));
+        }
+        rows.add(START_MS, new Verdict("v", "c", Verdict.Action.VOID, null, null, ""));
+
+        ArchivedSegment segment = write(rows);
+
+        byte[] bytes = store.bytes(segment.attempts().ref().name());
+        assertThat(IntStream.range(0, bytes.length).filter(at -> UuidPage.is(bytes, at, bytes.length)))
+                .hasSize((40_000 - 16_384) / UuidPage.ROWS);
+        assertThat(readWithDuckDb(segment).attempts).isEqualTo(rows.attempts);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5000, 140_000})
+    void theFilesDigestIsThatOfTheLoggedRows(int attempts) {
+        SampleSegment rows = ChangingRows.of(attempts, attempts);
+        long logged = 0;
+        for (Row row : rows.attempts) {
+            EntryDigest entry = EntryDigest.of(new AttemptRows(AttemptRows.pack(List.of(row.attempt()))));
+            long stamp = RowsDigest.ofValue(RowsDigest.code("stamp_ms"), row.stampMs());
+            logged += (entry.sum() + stamp) * RowsDigest.weight(row.position());
+        }
+
+        assertThat(format.digest(store, write(rows)).attempts()).isEqualTo(logged);
+    }
+
+    @Test
+    void theCheckNoticesDamageToAnyByte() {
+        ArchivedSegment segment = write(ChangingRows.of(4, 40));
+        RowsDigest sound = format.digest(store, segment);
+        byte[] bytes = store.bytes(segment.attempts().ref().name());
+
+        for (int at = 0; at < bytes.length; at++) {
+            bytes[at] ^= (byte) (1 << (at % 8));
+            assertThatThrownBy(() -> format.digest(store, segment)).isInstanceOf(DamagedFileException.class);
+            bytes[at] ^= (byte) (1 << (at % 8));
+        }
+        assertThat(format.digest(store, segment)).isEqualTo(sound);
     }
 
     @Test
@@ -135,10 +203,6 @@ class ParquetArchiveTest {
                         "attempts-click-3-0000000007-" + attemptsHash.substring(0, 16) + ".parquet",
                         "verdicts-click-3-0000000007-" + verdictsHash.substring(0, 16) + ".parquet");
         assertThat(scan(made).attempts).isEqualTo(rows.attempts);
-    }
-
-    private static ArchiveFile listedAs(String hash) {
-        return new ArchiveFile(new FileRef(hash, 0, 0), hash, 0, 0, 0);
     }
 
     @Test

@@ -1,0 +1,68 @@
+package clickledger.storage.archive;
+
+import clickledger.core.io.ByteWriter;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a column of 64-bit integers. */
+final class IntegerWriter extends ColumnWriter {
+    private long groupMin = Long.MAX_VALUE;
+    private long groupMax = Long.MIN_VALUE;
+    private long fileMin = Long.MAX_VALUE;
+    private long fileMax = Long.MIN_VALUE;
+
+    IntegerWriter(Column column, int pageRows, PageEncoder encoder) {
+        super(column, pageRows, encoder);
+    }
+
+    void add(long value) {
+        numbers[count++] = value;
+    }
+
+    void addOrNull(@Nullable Long value) {
+        if (value == null) {
+            addNull();
+        } else {
+            add(value);
+        }
+    }
+
+    /** Of the row groups that have ended. */
+    long min() {
+        return fileMin;
+    }
+
+    long max() {
+        return fileMax;
+    }
+
+    @Override
+    Encoding writeValues(ByteWriter content) {
+        long min = groupMin;
+        long max = groupMax;
+        for (int i = 0; i < count; i++) {
+            min = Math.min(min, numbers[i]);
+            max = Math.max(max, numbers[i]);
+        }
+        groupMin = min;
+        groupMax = max;
+        writeDeltas(content);
+        return column.encoding();
+    }
+
+    @Override
+    void endGroup(Statistics statistics) {
+        if (groupMin <= groupMax) {
+            statistics.setMin_value(plain(groupMin)).setMax_value(plain(groupMax));
+        }
+        fileMin = Math.min(fileMin, groupMin);
+        fileMax = Math.max(fileMax, groupMax);
+        groupMin = Long.MAX_VALUE;
+        groupMax = Long.MIN_VALUE;
+    }
+
+    private static byte[] plain(long value) {
+        return littleEndian(new byte[Long.BYTES]).putLong(value).array();
+    }
+}
