@@ -8,9 +8,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** A replica's {@link Loop}, as its host sees it. Safe for any thread. */
 public interface ReplicaLoop extends Loop {
-    /** Like {@link #background}, for work that waits for a disk and must not queue behind long computing. */
-    <T> CompletableFuture<T> blocking(Callable<T> work);
-
     /** The same outcome, delivered on the loop. */
     default <T> CompletableFuture<T> adopt(CompletableFuture<T> outcome) {
         CompletableFuture<T> onLoop = new CompletableFuture<>();

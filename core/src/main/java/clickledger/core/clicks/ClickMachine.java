@@ -94,11 +94,12 @@ final class ClickMachine implements ShardState {
     /** Looks up the ids of an entry that would come next, with that clock. It changes nothing. */
     IdDecisions lookUp(
             Supplier<AttemptRows> attempts,
+ List<IdIndex.Probe> probes,
             List<Writes.VerdictGroup> groups,
             Map<String, FiledClick> filed,
             long clockMs) {
         long stampMs = Math.max(stampMs(), clockMs);
-        IdIndex.Lookup lookup = ids.lookUp(attempts.get(), stampMs);
+        IdIndex.Lookup lookup = ids.lookUp(attempts.get(), probes, stampMs);
         List<Writes.Found> clicks = groups.isEmpty()
                 ? List.of()
                 : new EntryVoids(id -> lookup.clickOf(id, filed.get(id)), stampMs).find(groups, ids, attempts);
@@ -120,7 +121,7 @@ final class ClickMachine implements ShardState {
         batchesEnded = 0;
         IdDecisions findings = writes.findings();
         if (!holdsNow(findings)) {
-            findings = lookUp(attempts, writes.verdicts(), Map.of(), stampMs());
+            findings = lookUp(attempts, List.of(ids.probe(attempts.get())), writes.verdicts(), Map.of(), stampMs());
         }
         byte[] attemptStatuses = applyAttempts(attempts.get(), findings.repeats());
         digests.addAttempts(writes.digest(), attempts, entryPosition, attemptStatuses.length, stampMs());

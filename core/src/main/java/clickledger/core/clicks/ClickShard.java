@@ -105,12 +105,11 @@ public final class ClickShard implements Replica {
         this.context = context;
         queries = new FairQueue(context.loop(), TURNS);
         state = new ClickState(context, parts, saved);
-        VoidLookups voidLookups = new VoidLookups(state.ids, context.loop(), state.machine::stampMs);
         leader = new Leader(
                 context,
                 state.machine,
                 state.planner,
-                voidLookups,
+                state.ids,
                 state.outbox,
                 state.archive,
                 parts.maxOutboxBytes());

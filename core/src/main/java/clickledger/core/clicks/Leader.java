@@ -1,5 +1,8 @@
 package clickledger.core.clicks;
 
+import static java.util.Objects.requireNonNull;
+
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.archive.Archive;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.verdicts.Rejudged;
@@ -22,6 +25,7 @@ final class Leader {
     private final ReplicaContext context;
     private final ClickMachine machine;
     private final BoundaryPlanner planner;
+    private final IdIndex ids;
     private final VoidLookups voidLookups;
     private final Outbox outbox;
     private final Archive archive;
@@ -32,20 +36,22 @@ final class Leader {
 
     private final WriteBacklog verdictBacklog;
     private @Nullable Proposer proposer;
+    private @Nullable AttemptLookups attemptLookups;
     private long refusedItems;
 
     Leader(
             ReplicaContext context,
             ClickMachine machine,
             BoundaryPlanner planner,
-            VoidLookups voidLookups,
+            IdIndex ids,
             Outbox outbox,
             Archive archive,
             long maxOutboxBytes) {
         this.context = context;
         this.machine = machine;
         this.planner = planner;
-        this.voidLookups = voidLookups;
+        this.ids = ids;
+ voidLookups = new VoidLookups(ids, context.loop(), machine::stampMs);
         this.outbox = outbox;
         this.archive = archive;
         this.maxOutboxBytes = maxOutboxBytes;
@@ -57,6 +63,10 @@ final class Leader {
         if (proposer != null) {
             proposer.stop();
         }
+        if (attemptLookups != null) {
+            attemptLookups.stop();
+        }
+        attemptLookups = leading ? new AttemptLookups(context, ids, this::lookedUp, this::refuseOldIds) : null;
         proposer = leading
                 ? new Proposer(
                         context,
@@ -72,7 +82,7 @@ final class Leader {
     }
 
     long queuedBytes() {
-        return attemptBacklog.bytes() + verdictBacklog.bytes();
+        return attemptBacklog.bytes() + verdictBacklog.bytes() + (attemptLookups == null ? 0 : attemptLookups.waitingBytes());
     }
 
     long refusedItems() {
@@ -81,8 +91,8 @@ final class Leader {
 
     CompletableFuture<Stored> store(StoreAttempts request) {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
-        if (admit(attemptBacklog, request.count(), request.rows().length, answer)) {
-            enqueue(new Pending.Attempts(request, answer));
+        if (admits(attemptBacklog, request.count(), answer)) {
+            requireNonNull(attemptLookups).add(request, answer);
         }
         return answer;
     }
@@ -90,7 +100,8 @@ final class Leader {
     CompletableFuture<Stored> store(StoreVerdicts request) {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
         int bytes = request.verdicts().stream().mapToInt(Leader::bytesOf).sum();
-        if (admit(verdictBacklog, request.verdicts().size(), bytes, answer)) {
+        if (admits(verdictBacklog, request.verdicts().size(), answer)) {
+ verdictBacklog.add(bytes, answer);
             lookUp(request, bytes, answer);
         }
         return answer;
@@ -126,19 +137,31 @@ final class Leader {
         return answer;
     }
 
-    private boolean admit(WriteBacklog backlog, int items, int bytes, CompletableFuture<Stored> answer) {
+    private boolean admits(WriteBacklog backlog, int items, CompletableFuture<Stored> answer) {
         if (proposer == null) {
             answer.completeExceptionally(notLeader());
             return false;
         }
         String overload = overload(backlog);
         if (overload != null) {
-            refusedItems += items;
-            answer.completeExceptionally(new Refusal(Refusal.Code.OVERLOADED, context.shard() + " " + overload));
-            return false;
+            refuse(items, overload, answer);
         }
-        backlog.add(bytes, answer);
-        return true;
+        return overload == null;
+    }
+
+    /** A request joins the backlog only now, so that its wait for files gets no other refused. */
+    private void lookedUp(Pending.Attempts attempts) {
+        attemptBacklog.add(attempts.bytes(), attempts.answer());
+        enqueue(attempts);
+    }
+
+    private void refuseOldIds(Pending.Attempts attempts) {
+        refuse(attempts.rows(), "has too many repeats of old ids waiting for its disk", attempts.answer());
+    }
+
+    private void refuse(int items, String overload, CompletableFuture<Stored> answer) {
+        refusedItems += items;
+        answer.completeExceptionally(new Refusal(Refusal.Code.OVERLOADED, context.shard() + " " + overload));
     }
 
     /** Why attempts would be refused now. */

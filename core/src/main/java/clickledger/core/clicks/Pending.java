@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.replica.Done;
 import java.util.Map;
@@ -20,7 +21,7 @@ sealed interface Pending {
 
     CompletableFuture<?> answer();
 
-    record Attempts(StoreAttempts request, CompletableFuture<Stored> answer) implements Pending {
+    record Attempts(StoreAttempts request, IdIndex.Probe probe, CompletableFuture<Stored> answer) implements Pending {
         @Override
         public int bytes() {
             return request.rows().length;

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.outbox.Outbox;
@@ -117,6 +118,10 @@ final class Proposer {
         return "the clock of " + context.shard() + "'s leader is not within 2 s of a majority's";
     }
 
+    static Refusal cannotLookUp(ReplicaContext context) {
+        return new Refusal(Refusal.Code.UNAVAILABLE, context.shard() + " cannot look up ids now");
+    }
+
     private void tick() {
         tickDue = true;
         term.schedule(TICK_MS, this::tick);
@@ -179,8 +184,8 @@ final class Proposer {
         try {
             entry = join(taken, clockMs);
         } catch (RuntimeException failure) {
-            // The lookup reads files. The caller may be a future's stage, where the failure would go unseen.
-            Refusal refusal = new Refusal(Refusal.Code.UNAVAILABLE, context.shard() + " cannot look up ids now");
+            // The lookup makes the reads that failed aside. The caller may be a future's stage, where the failure would go unseen.
+            Refusal refusal = cannotLookUp(context);
             taken.forEach(pending -> pending.answer().completeExceptionally(refusal));
             stop();
             loop.orStop(CompletableFuture.failedFuture(failure));
@@ -204,6 +209,7 @@ final class Proposer {
     private byte[] join(List<Pending> taken, long clockMs) {
         attempts.truncate(0);
         List<Writes.VerdictGroup> verdicts = new ArrayList<>();
+        List<IdIndex.Probe> probes = new ArrayList<>();
         Map<String, FiledClick> filed = new HashMap<>();
         long stampMs = clockMs;
         boolean tick = tickDue;
@@ -213,7 +219,10 @@ final class Proposer {
             rows += pending.rows();
             bytes += pending.bytes();
             switch (pending) {
-                case Pending.Attempts some -> attempts.write(some.request().rows(), 0, some.bytes());
+                case Pending.Attempts some -> {
+ attempts.write(some.request().rows(), 0, some.bytes());
+ probes.add(some.probe());
+}
                 case Pending.Verdicts some -> {
                     verdicts.add(some.group());
                     filed.putAll(some.filed());
@@ -225,7 +234,7 @@ final class Proposer {
             }
         }
         IdDecisions findings =
-                machine.lookUp(() -> new AttemptRows(attempts.array(), 0, attempts.size()), verdicts, filed, stampMs);
+                machine.lookUp(() -> new AttemptRows(attempts.array(), 0, attempts.size()), probes, verdicts, filed, stampMs);
         long[] delivered = tick || outbox.holdsMuchThatIsDelivered() ? outbox.acknowledged() : new long[0];
         Boundaries boundaries = planner.plan(rows, bytes, findings.stampMs(), tick);
         EntryDigest digest = EntryDigest.of(new AttemptRows(attempts.array(), 0, attempts.size()));

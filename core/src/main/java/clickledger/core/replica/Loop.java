@@ -18,6 +18,9 @@ public interface Loop extends Executor {
     /** Runs long work, such as writing a file, on another thread. The future completes on the loop. */
     <T> CompletableFuture<T> background(Callable<T> work);
 
+    /** Like {@link #background}, for work that waits for a disk and must not queue behind long computing. */
+    <T> CompletableFuture<T> blocking(Callable<T> work);
+
     /** Runs a read of immutable state on another thread. The future completes there, not on the loop. */
     <T> CompletableFuture<T> query(Callable<T> work);
 

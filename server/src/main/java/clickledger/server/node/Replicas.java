@@ -25,9 +25,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Joins each kind of shard's logic with its storage. */
 public final class Replicas {
-    /** They read files for lookups of old ids while a shard's loop waits, so they share their queue with nothing else. */
-    private static final Executor ID_READERS = idReaders();
-
     private Replicas() {}
 
     public static Replica.Factory factory(NodeConfig config, ShardId shard) {
@@ -36,8 +33,7 @@ public final class Replicas {
                 ClickShard.factory(
                         SegmentedIdIndex.factory(
                                 config.idBytes() / clickReplicasPerNode(config),
-                                config.heapBytes() * 3 / 8 / clickReplicasPerNode(config),
-                                ID_READERS),
+                                config.heapBytes() * 3 / 8 / clickReplicasPerNode(config)),
                         RunVerdictStore.factory(Migration::verdictHistory),
                         new ParquetArchive());
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(config.heapBytes()));
@@ -57,20 +53,5 @@ public final class Replicas {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    /** With the queue full, the waiting loop reads by itself. */
-    private static Executor idReaders() {
-        int threads = Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threads,
-                threads,
-                1,
-                TimeUnit.MINUTES,
-                new LinkedBlockingQueue<>(4096),
-                Thread.ofPlatform().name("id-read-", 0).daemon().factory(),
-                new ThreadPoolExecutor.CallerRunsPolicy());
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
     }
 }

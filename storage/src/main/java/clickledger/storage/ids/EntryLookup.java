@@ -1,5 +1,7 @@
 package clickledger.storage.ids;
 
+import java.util.Arrays;
+import java.util.List;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
@@ -25,8 +27,6 @@ final class EntryLookup implements IdIndex.Lookup {
     private final IdHash hash;
     private final Segments segments;
     private final IdFinder finder;
-    private final AttemptColumns rows = new AttemptColumns();
-    private final long[] hashes = new long[AttemptColumns.CAPACITY];
 
     /** Each id's latest valid attempt in the entry, by its place there. */
     private final RowTable latest = new RowTable(0);
@@ -35,15 +35,14 @@ final class EntryLookup implements IdIndex.Lookup {
     private int[] offsets = {};
     private int[] clicks = {};
 
+    /** For each of one probe's ids, its latest valid attempt in the open segment. */
+    private int[] openRows = {};
+
     private final IntArrayList duplicates = new IntArrayList();
     private final IntArrayList previous = new IntArrayList();
     private final IntArrayList outlived = new IntArrayList();
     private byte[] bytes = {};
     private long stampMs;
-
-    /** Written so that the compiler keeps the reads that fetch cache lines. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
 
     EntryLookup(IdHash hash, Segments segments, IdFinder finder) {
         this.hash = hash;
@@ -51,44 +50,38 @@ final class EntryLookup implements IdIndex.Lookup {
         this.finder = finder;
     }
 
-    EntryLookup of(AttemptRows attempts, long entryStampMs) {
+    EntryLookup of(AttemptRows attempts, List<IdIndex.Probe> probes, long entryStampMs) {
         bytes = attempts.array();
         stampMs = entryStampMs;
-        // Rows of UUIDs take about 40 bytes. A sparse table's probes can be predicted.
-        latest.clear(attempts.remainingBytes() / 20);
+        int count = 0;
+        int packedBytes = 0;
+        for (IdIndex.Probe probe : probes) {
+            count += ((IdProbe) probe).ids.count();
+            packedBytes += ((IdProbe) probe).packedBytes;
+        }
+        if (packedBytes != attempts.remainingBytes()) {
+            throw new IllegalArgumentException("the probes are of other attempts");
+        }
+        // A sparse table's probes can be predicted.
+        latest.clear(2 * count);
+        offsets = IntArrays.grow(offsets, count, 0);
+        clicks = IntArrays.grow(clicks, count, 0);
         duplicates.clear();
         previous.clear();
         outlived.clear();
-        for (int first = 0; rows.fill(attempts); first += rows.size()) {
-            offsets = IntArrays.grow(offsets, first + rows.size());
-            clicks = IntArrays.grow(clicks, first + rows.size());
-            for (int row = 0; row < rows.size(); row++) {
-                offsets[first + row] = rows.start(row);
-                hashes[row] = hash.of(bytes, rows.start(row));
-            }
-            touched = latest.touch(hashes, 0, rows.size());
-            finder.prepare(hashes, rows.size());
-            finder.readFiles(rows);
-            for (int row = 0; row < rows.size(); row++) {
-                if (ClickRules.validity(rows.eventTimeMs(row), stampMs) == ItemStatus.ACCEPTED) {
-                    lookUp(row, first + row);
-                }
-            }
+        int firstPlace = 0;
+        int start = attempts.end();
+        for (IdIndex.Probe each : probes) {
+            IdProbe probe = (IdProbe) each;
+            lookUp(probe, firstPlace, start);
+            firstPlace += probe.ids.count();
+            start += probe.packedBytes;
         }
         return this;
     }
 
-    /** Followers can't check a claim on a rolled segment without reading its files, so it is checked here once more. */
     @Override
     public Repeats repeats() {
-        for (int i = duplicates.size() - 1; i >= 0; i--) {
-            if (previous.getInt(i) < 0
-                    && !isRolled(offsets[duplicates.getInt(i)], segments.open().number() + previous.getInt(i))) {
-                LOG.error("A lookup took a new id for one of a rolled segment, and is ignored");
-                duplicates.removeInt(i);
-                previous.removeInt(i);
-            }
-        }
         return new Repeats(duplicates.toIntArray(), previous.toIntArray(), outlived.toIntArray());
     }
 
@@ -105,27 +98,47 @@ final class EntryLookup implements IdIndex.Lookup {
         return finder.clickOf(idHash, id, stampMs, filed);
     }
 
-    private void lookUp(int row, int place) {
-        int earlier = latest.put(hashes[row], place, bytes, offsets);
-        if (earlier != RowTable.NO_ROW) {
-            addDuplicate(place, segments.open().rows() + earlier, clicks[earlier]);
-            return;
-        }
-        clicks[place] = place;
-        IdFinder.Latest stored = finder.latest(row, bytes, offsets[place], stampMs);
-        if (stored != null) {
-            int segmentsBack = (int) (segments.open().number() - stored.segment());
-            if (stored.withinHorizon()) {
-                addDuplicate(place, segmentsBack == 0 ? stored.row() : -segmentsBack, STORED);
-            } else if (segmentsBack == 0) {
-                outlived.add(stored.row());
+    /** For a probe whose attempts come at that place and offset of the entry. */
+    private void lookUp(IdProbe probe, int firstPlace, int start) {
+        IdBatch ids = probe.ids;
+        finder.finish(probe);
+        openRows = IntArrays.grow(openRows, ids.count(), 0);
+        Arrays.fill(openRows, 0, ids.count(), RowTable.NO_ROW);
+        segments.open().findLatest(ids, (index, row) -> openRows[index] = row);
+        for (int index = 0; index < ids.count(); index++) {
+            int place = firstPlace + index;
+            offsets[place] = start + ids.offsets()[index] - ids.offsets()[0];
+            if (ClickRules.validity(probe.eventTimesMs[index], stampMs) != ItemStatus.ACCEPTED) {
+                continue;
+            }
+            clicks[place] = place;
+            int earlier = latest.put(ids.hashes()[index], place, bytes, offsets);
+            IdProbe.Found rolled = probe.latest(index);
+            if (earlier != RowTable.NO_ROW) {
+                addDuplicate(place, segments.open().rows() + earlier, clicks[earlier]);
+            } else if (openRows[index] != RowTable.NO_ROW) {
+                repeatsOpen(place, openRows[index]);
+            } else if (rolled != null) {
+                repeatsRolled(place, rolled);
             }
         }
     }
 
-    private boolean isRolled(int idOffset, long segment) {
-        return segment >= segments.firstLive()
-                && segments.get(segment).mayHold(hash.of(bytes, idOffset), bytes, idOffset);
+    private void repeatsOpen(int place, int row) {
+        if (finder.isOpenRowWithinHorizon(row, stampMs)) {
+            addDuplicate(place, row, STORED);
+        } else {
+            outlived.add(row);
+        }
+    }
+
+    /** Followers can't check such a claim without reading files, so it is checked here against the bytes that are logged. */
+    private void repeatsRolled(int place, IdProbe.Found rolled) {
+        if (hash.of(bytes, offsets[place]) != rolled.hash()) {
+            LOG.error("A lookup took a new id for one of a rolled segment, and is ignored");
+        } else if (finder.isWithinHorizon(rolled, stampMs)) {
+            addDuplicate(place, (int) (rolled.segment() - segments.open().number()), STORED);
+        }
     }
 
     private void addDuplicate(int place, int previousAttempt, int click) {

@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import java.util.ArrayList;
@@ -130,12 +131,16 @@ final class FingerprintTable {
         return end;
     }
 
-    /** Finds the segments that may hold each hash. Some may be expired. */
+    /** Finds the segments that may hold each hash. */
     void search(long[] hashes, int count, Candidates into) {
-        for (int failed; (failed = trySearch(hashes, count, into)) < count; ) {
-            synchronized (updating) {
-                Part damaged = partOf(hashes[failed]);
-                rebuild(damaged, damaged.ids() + (live.newIds(damaged.end) >> damaged.range.depth()));
+        for (int from = 0; from < count; ) {
+            int to = Math.min(count, from + AttemptColumns.CAPACITY);
+            from = trySearch(hashes, from, to, into);
+            if (from < to) {
+                synchronized (updating) {
+                    Part damaged = partOf(hashes[from]);
+                    rebuild(damaged, damaged.ids() + (live.newIds(damaged.end) >> damaged.range.depth()));
+                }
             }
         }
     }
@@ -176,28 +181,26 @@ final class FingerprintTable {
         }
     }
 
-    /** Returns {@code count}, or else the place of a hash whose spill file is damaged. */
-    private int trySearch(long[] hashes, int count, Candidates into) {
-        into.clear();
+    /** Returns {@code to}, or else the place of a hash whose spill file is damaged. */
+    private int trySearch(long[] hashes, int from, int to, Candidates into) {
         synchronized (searching) {
             if (closed) {
                 throw new IllegalStateException("the fingerprint table is closed");
             }
             boolean linesTellAll = true;
-            for (int i = 0; i < count; i++) {
+            for (int i = from; i < to; i++) {
                 Part part = partOf(hashes[i]);
-                part.table.locate(hashes[i], prefetch, i);
+                part.table.locate(hashes[i], prefetch, i - from);
                 linesTellAll &= part.spilled == null && !part.table.hasOverflow();
             }
-            prefetch.read(count);
-            for (int i = 0; i < count; i++) {
-                if ((!linesTellAll || prefetch.hasFingerprint(i)) && !trySearch(hashes[i], into, i)) {
+            prefetch.read(to - from);
+            for (int i = from; i < to; i++) {
+                if ((!linesTellAll || prefetch.hasFingerprint(i - from)) && !trySearch(hashes[i], into, i)) {
                     return i;
                 }
-                into.finish(i);
             }
         }
-        return count;
+        return to;
     }
 
     private boolean trySearch(long hash, Candidates into, int place) {

@@ -2,100 +2,104 @@ package clickledger.storage.ids;
 
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.KnownClick;
-import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds stored ids, a batch at a time. It asks the open segment, the rolled ones that the {@link FingerprintTable}
- * hasn't taken in yet, and those that the table names: newest first, since only an id's latest valid attempt counts.
- * On the loop only.
+ * Finds ids in the rolled segments: those that the {@link FingerprintTable} hasn't taken in yet, and those that it
+ * names. On the loop only.
  */
 final class IdFinder {
-    /** An id's latest valid attempt. */
-    record Latest(long segment, int row, boolean withinHorizon) {}
-
-    private static final int UNREAD = RowTable.NO_ROW - 1;
-
-    /** Fewer reads than this are not worth waking other threads. */
-    private static final int MIN_SHARED_READS = 16;
+    /** Longer than a request waits for its entry. */
+    private static final long SOON_MS = 60_000;
 
     private final Segments segments;
     private final FingerprintTable table;
-    private final Executor readers;
-    private final Candidates candidates = new Candidates(AttemptColumns.CAPACITY);
 
-    /** For each place that {@link #readFiles} read: its row in its newest candidate. */
-    private final int[] filedRows = new int[AttemptColumns.CAPACITY];
-
-    private long[] hashes = {};
-    private long firstUntabled;
-
-    IdFinder(Segments segments, FingerprintTable table, Executor readers) {
-        this.readers = readers;
+    IdFinder(Segments segments, FingerprintTable table) {
         this.segments = segments;
         this.table = table;
     }
 
-    /** Starts a batch. Its cache misses are taken together here, where they overlap. */
-    void prepare(long[] batch, int count) {
-        hashes = batch;
-        firstUntabled = Math.max(table.end(), segments.firstLive());
-        table.search(hashes, count, candidates);
-        Arrays.fill(filedRows, 0, count, UNREAD);
-        for (long number = firstUntabled; number <= segments.open().number(); number++) {
+    /** Takes the probe through the segments that it hasn't seen. It asks those in memory, and notes what files must tell. */
+    void advance(IdProbe probe) {
+        long first = Math.max(probe.endSegment, segments.firstLive());
+        long firstUntabled = Math.max(first, table.end());
+        probe.endSegment = segments.open().number();
+        for (long number = probe.endSegment - 1; number >= firstUntabled; number--) {
             SegmentBuffer inMemory = segments.buffer(number);
-            if (inMemory != null) {
-                inMemory.touch(hashes, count);
+            if (inMemory == null) {
+                askFiles(probe, number, IntStream.range(0, probe.ids.count()).toArray());
+            } else {
+                inMemory.findLatest(probe.ids, (place, row) -> found(probe, place, inMemory, row));
             }
         }
-    }
-
-    /** If many of the prepared attempts need files, as when a sender replays old clicks, has the readers share them. */
-    void readFiles(AttemptColumns rows) {
-        if (candidates.total() < MIN_SHARED_READS) {
-            return;
-        }
-        int[] places = IntStream.range(0, rows.size())
-                .filter(place -> candidates.count(place) > 0 && isFiled(candidates.segment(place, 0)))
-                .filter(place ->
-                        segments.open().latestRow(hashes[place], rows.array(), rows.start(place)) == RowTable.NO_ROW)
-                .toArray();
-        if (places.length < MIN_SHARED_READS) {
-            return;
-        }
-        CompletableFuture<?>[] reads = Arrays.stream(places)
-                .mapToObj(place -> CompletableFuture.runAsync(() -> readFile(rows, place), readers))
-                .toArray(CompletableFuture<?>[]::new);
-        try {
-            CompletableFuture.allOf(reads).join();
-        } catch (CompletionException failure) {
-            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+        if (first < firstUntabled) {
+            Candidates candidates = new Candidates(first, firstUntabled);
+            table.search(probe.ids.hashes(), probe.ids.count(), candidates);
+            candidates.forEachNewestFirst((number, places) -> ask(probe, number, places));
         }
     }
 
-    /** For the packed id whose hash has that place in the batch. Null if no live segment has a valid attempt of it. */
-    @Nullable
-    Latest latest(int place, byte[] id, int idOffset, long stampMs) {
-        return latestAfter(-1, place, id, idOffset, stampMs);
+    /** Makes the probe's answers hold now, reading here whatever is still unread. */
+    void finish(IdProbe probe) {
+        advance(probe);
+        probe.searches.forEach(search -> search.finish(segments.firstLive(), probe));
+        probe.searches.clear();
+    }
+
+    boolean isWithinHorizon(IdProbe.Found attempt, long stampMs) {
+        if (attempt.segment() < segments.firstLive()) {
+            return false;
+        }
+        if (attempt.stampMs() != IdProbe.UNREAD_STAMP) {
+            return isWithinHorizon(attempt.stampMs(), stampMs);
+        }
+        // Only the oldest live segment lies across the horizon, so a row's own stamp is seldom read.
+        Segment segment = segments.get(attempt.segment());
+        return isWithinHorizon(segment.info().firstStampMs(), stampMs)
+                || isWithinHorizon(segment.stampAt(attempt.row()), stampMs);
+    }
+
+    boolean isOpenRowWithinHorizon(int row, long stampMs) {
+        SegmentBuffer open = segments.open();
+        return isWithinHorizon(open.stampAt(0), stampMs) || isWithinHorizon(open.stampAt(row), stampMs);
     }
 
     /** The id's click, if it has a valid attempt within the horizon and the click's segment is still kept. */
     @Nullable
     KnownClick clickOf(long hash, byte[] id, long stampMs, @Nullable FiledClick filed) {
-        prepare(new long[] {hash}, 1);
-        Latest latest = latestAfter(filed == null ? -1 : filed.segment(), 0, id, 0, stampMs);
-        if (latest == null) {
-            return filed != null && isWithinHorizon(filed.lastAttemptMs(), stampMs) ? filed.click() : null;
+        int row = segments.open().latestRow(hash, id, 0);
+        if (row != RowTable.NO_ROW) {
+            return isOpenRowWithinHorizon(row, stampMs) ? clickFrom(segments.open().number(), hash, id) : null;
         }
-        for (long number = latest.segment(); latest.withinHorizon() && number >= segments.firstKept(); ) {
+        IdProbe probe = new IdProbe(new IdBatch(id, new int[1], new long[] {hash}, 1), new long[1], id.length);
+        probe.endSegment = filed == null ? 0 : filed.segment() + 1;
+        finish(probe);
+        IdProbe.Found latest = probe.latest(0);
+        if (latest != null) {
+            return isWithinHorizon(latest, stampMs) ? clickFrom(latest.segment(), hash, id) : null;
+        }
+        return filed != null && isWithinHorizon(filed.lastAttemptMs(), stampMs) ? filed.click() : null;
+    }
+
+    /** Gives the live segments that the table names for the hash and that are no longer in memory, newest first. */
+    void forEachFiledCandidate(long hash, Consumer<Segment> action) {
+        Candidates candidates = new Candidates(segments.firstLive(), segments.open().number());
+        table.search(new long[] {hash}, 1, candidates);
+        candidates.forEachNewestFirst((number, _) -> {
+            if (segments.buffer(number) == null) {
+                action.accept(segments.get(number));
+            }
+        });
+    }
+
+    /** Follows the id back from a segment that has a valid attempt of it. */
+    private @Nullable KnownClick clickFrom(long segment, long hash, byte[] id) {
+        for (long number = segment; number >= segments.firstKept(); ) {
             SegmentBuffer inMemory = segments.buffer(number);
             if (inMemory == null) {
                 return Segments.clickOf(segments.rolled(), number, hash, ClickIds.unpack(id, 0));
@@ -115,56 +119,40 @@ final class IdFinder {
         return null;
     }
 
-    /** Gives the live segments that the table names for the hash and that are no longer in memory, newest first. */
-    void forEachFiledCandidate(long hash, Consumer<Segment> action) {
-        table.search(new long[] {hash}, 1, candidates);
-        for (int i = 0; i < candidates.count(0); i++) {
-            long number = candidates.segment(0, i);
-            if (isFiled(number)) {
-                action.accept(segments.get(number));
-            }
+    private void ask(IdProbe probe, long number, int[] places) {
+        SegmentBuffer inMemory = segments.buffer(number);
+        if (inMemory == null) {
+            askFiles(probe, number, places);
+        } else {
+            inMemory.findLatest(probe.ids.only(places), (index, row) -> found(probe, places[index], inMemory, row));
         }
     }
 
-    private @Nullable Latest latestAfter(long afterSegment, int place, byte[] id, int idOffset, long stampMs) {
-        SegmentBuffer open = segments.open();
-        int row = open.latestRow(hashes[place], id, idOffset);
-        if (row != RowTable.NO_ROW) {
-            return new Latest(open.number(), row, isWithinHorizon(open.view().stampAt(row), stampMs));
-        }
-        Latest found = null;
-        for (long number = open.number() - 1; number >= firstUntabled && found == null; number--) {
-            found = latestIn(number, segments.get(number).latestRow(hashes[place], id, idOffset), stampMs);
-        }
-        for (int i = 0; i < candidates.count(place) && found == null; i++) {
-            long number = candidates.segment(place, i);
-            if (number > afterSegment && number >= segments.firstLive() && number < firstUntabled) {
-                boolean read = i == 0 && filedRows[place] != UNREAD;
-                row = read ? filedRows[place] : segments.get(number).latestRow(hashes[place], id, idOffset);
-                found = latestIn(number, row, stampMs);
-            }
-        }
-        return found;
-    }
-
-    private @Nullable Latest latestIn(long number, int row, long stampMs) {
-        if (row == RowTable.NO_ROW) {
-            return null;
-        }
+    /** Only an id's latest valid attempt counts, so one that a newer segment has in memory needs no read. */
+    private void askFiles(IdProbe probe, long number, int[] places) {
         Segment segment = segments.get(number);
-        // Only the oldest live segment lies across the horizon, so a row's own stamp is seldom read.
-        boolean within = isWithinHorizon(segment.info().firstStampMs(), stampMs)
-                || isWithinHorizon(segment.stampAt(row), stampMs);
-        return new Latest(number, row, within);
+        boolean withStamp = leavesSoon(segment.info().firstStampMs());
+        IdBatch ids = probe.ids;
+        for (int place : places) {
+            IdProbe.Found known = probe.latest(place);
+            if ((known == null || known.segment() < number)
+                    && segments.open().latestRow(ids.hashes()[place], ids.bytes(), ids.offsets()[place])
+                            == RowTable.NO_ROW) {
+                if (probe.searches.isEmpty() || probe.searches.getLast().size() == FileSearch.MAX_IDS) {
+                    probe.searches.add(new FileSearch(ids));
+                }
+                probe.searches.getLast().add(segment, place, withStamp);
+            }
+        }
     }
 
-    private void readFile(AttemptColumns rows, int place) {
-        Segment newest = segments.get(candidates.segment(place, 0));
-        filedRows[place] = newest.latestRow(hashes[place], rows.array(), rows.start(place));
+    private void found(IdProbe probe, int place, SegmentBuffer segment, int row) {
+        long stampMs = leavesSoon(segment.stampAt(0)) ? segment.stampAt(row) : IdProbe.UNREAD_STAMP;
+        probe.found(place, new IdProbe.Found(probe.ids.hashes()[place], segment.number(), row, stampMs));
     }
 
-    private boolean isFiled(long number) {
-        return number >= segments.firstLive() && segments.buffer(number) == null;
+    private boolean leavesSoon(long attemptMs) {
+        return !isWithinHorizon(attemptMs, segments.nowMs() + SOON_MS);
     }
 
     private static boolean isWithinHorizon(long attemptMs, long stampMs) {

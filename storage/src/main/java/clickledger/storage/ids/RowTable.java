@@ -1,5 +1,7 @@
 package clickledger.storage.ids;
 
+import clickledger.core.model.AttemptColumns;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import clickledger.core.model.ClickIds;
 import java.util.Arrays;
 
@@ -10,6 +12,11 @@ import java.util.Arrays;
 final class RowTable {
     static final int NO_ROW = -1;
 
+    /** Is given the place of an id in its batch, and its row. */
+    interface Hits {
+        void found(int place, int row);
+    }
+
     private static final int MIN_SLOT_BITS = 4;
 
     /** A hash and a row plus one, probed linearly from the hash's top bits. */
@@ -17,6 +24,10 @@ final class RowTable {
 
     private int slotBits;
     private int size;
+
+    /** Written so that the compiler keeps the reads that fetch cache lines. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     RowTable(int expectedIds) {
         slotBits = bitsFor(expectedIds);
@@ -45,6 +56,47 @@ final class RowTable {
     /** The row of the packed id at {@code idOffset}, or {@link #NO_ROW}. */
     int get(long hash, byte[] id, int idOffset, byte[] bytes, int[] offsets) {
         return rowOf(slots[slotOf(hash, id, idOffset, bytes, offsets)]);
+    }
+
+    /**
+     * Looks up all the ids. A hit takes three cache misses, each of which leads to the next: slot, offset and id. So each
+     * kind has a loop of its own, in which they overlap.
+     */
+    void findAll(IdBatch ids, byte[] bytes, int[] offsets, Hits hits) {
+        LongArrayList likely = new LongArrayList();
+        for (int from = 0; from < ids.count(); from += AttemptColumns.CAPACITY) {
+            addLikely(ids.hashes(), from, Math.min(ids.count(), from + AttemptColumns.CAPACITY), likely);
+        }
+        long sum = 0;
+        for (int i = 0; i < likely.size(); i++) {
+            sum += offsets[(int) likely.getLong(i)];
+        }
+        for (int i = 0; i < likely.size(); i++) {
+            sum += bytes[offsets[(int) likely.getLong(i)]];
+        }
+        touched = sum;
+        for (int i = 0; i < likely.size(); i++) {
+            int place = (int) (likely.getLong(i) >>> Integer.SIZE);
+            int row = get(ids.hashes()[place], ids.bytes(), ids.offsets()[place], bytes, offsets);
+            if (row != NO_ROW) {
+                hits.found(place, row);
+            }
+        }
+    }
+
+    /** For each hash that is here, adds its place above the first row that has it. */
+    private void addLikely(long[] hashes, int from, int to, LongArrayList into) {
+        touched = touch(hashes, from, to);
+        for (int place = from; place < to; place++) {
+            int slot = HashRange.top(hashes[place], slotBits);
+            for (long entry = slots[slot]; entry != 0; entry = slots[slot]) {
+                if ((entry & IdHash.MASK) == hashes[place]) {
+                    into.add((long) place << Integer.SIZE | rowOf(entry));
+                    break;
+                }
+                slot = nextSlot(slot);
+            }
+        }
     }
 
     /** Makes the row its id's, and returns the one that was, or {@link #NO_ROW}. */

@@ -80,28 +80,6 @@ final class Segment implements RawSegment, DecidedSegment {
         return buffer;
     }
 
-    /** The row of the id's latest valid attempt here, or {@link RowTable#NO_ROW}. While in memory, on the loop only. */
-    int latestRow(long hash, byte[] id, int idOffset) {
-        SegmentBuffer inMemory = buffer;
-        if (inMemory != null) {
-            return inMemory.latestRow(hash, id, idOffset);
-        }
-        for (Match match : residentLocator().latest(hash)) {
-            if (archived().idAt(info.firstPosition() + match.row()).equals(ClickIds.unpack(id, idOffset))) {
-                return match.row();
-            }
-        }
-        return RowTable.NO_ROW;
-    }
-
-    /** As {@link #latestRow}, but it reads no row: of a segment in files it knows only the hashes. */
-    boolean mayHold(long hash, byte[] id, int idOffset) {
-        SegmentBuffer inMemory = buffer;
-        return inMemory != null
-                ? inMemory.latestRow(hash, id, idOffset) != RowTable.NO_ROW
-                : !residentLocator().latest(hash).isEmpty();
-    }
-
     /** What the files say of the id, if it has a valid attempt here. {@code kept} are all segments up to this one. */
     @Nullable
     FiledClick filedClick(long hash, String clickId, List<Segment> kept) {
@@ -239,7 +217,7 @@ final class Segment implements RawSegment, DecidedSegment {
         openLocator = null;
     }
 
-    private ArchivedRows.Reader archived() {
+    ArchivedRows.Reader archived() {
         return archive.open(info.number());
     }
 
@@ -253,7 +231,8 @@ final class Segment implements RawSegment, DecidedSegment {
         return written;
     }
 
-    private LocatorFile residentLocator() {
+    /** With its directory in memory. */
+LocatorFile residentLocator() {
         LocatorFile open = openLocator;
         if (open == null || !open.ref().equals(locatorRef)) {
             open = new LocatorFile(new CheckedFile(store, writeLocator()), true);

@@ -134,9 +134,21 @@ final class SegmentBuffer {
         verdicts++;
     }
 
-    /** Reads where the hashes will be looked up, so that their cache misses overlap. */
-    void touch(long[] hashes, int count) {
-        touched = index().touch(hashes, 0, count);
+    /** Gives the latest valid attempt here of each id that has one. On the loop only. */
+    void findLatest(IdBatch ids, RowTable.Hits hits) {
+        index().findAll(ids, bytes.array(), offsets, hits);
+    }
+
+    /** Reads what checking these earlier rows will, so that the cache misses overlap. It skips what is no row. */
+    void touchRows(int[] earlier) {
+        long sum = 0;
+        for (int row : earlier) {
+            sum += row >= 0 && row < rows ? marks[row] + offsets[row] : 0;
+        }
+        for (int row : earlier) {
+            sum += row >= 0 && row < rows ? bytes.array()[offsets[row]] : 0;
+        }
+        touched = sum;
     }
 
     /** The row of the id's latest valid attempt here, or {@link RowTable#NO_ROW}. On the loop only. */

@@ -47,7 +47,6 @@ public final class SegmentedIdIndex implements IdIndex {
             int segmentRows,
             long tableBudgetBytes,
             long bufferBudgetBytes,
-            Executor readers,
             IdHash hash,
             int maxPartLines) {}
 
@@ -73,7 +72,7 @@ public final class SegmentedIdIndex implements IdIndex {
         hash = settings.hash();
         segments = new Segments(files, archive, state, settings.bufferBudgetBytes());
         table = new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.maxPartLines());
-        finder = new IdFinder(segments, table, settings.readers());
+        finder = new IdFinder(segments, table);
         lookup = new EntryLookup(hash, segments, finder);
     }
 
@@ -83,13 +82,12 @@ public final class SegmentedIdIndex implements IdIndex {
      * @param tableBudgetBytes for each index's table, off the heap; at 4.5 bytes an id in the horizon it runs at full
      *     speed. Half a byte an id is needed whatever the budget
      * @param bufferBudgetBytes for its segments, on the heap. One is full at a quarter of it, since three more may be unwritten
-     * @param readers read files side by side while the loop waits, when a lookup needs many
      */
-    public static Factory factory(long tableBudgetBytes, long bufferBudgetBytes, Executor readers) {
-        return new BudgetedFactory(tableBudgetBytes, bufferBudgetBytes, readers);
+    public static Factory factory(long tableBudgetBytes, long bufferBudgetBytes) {
+        return new BudgetedFactory(tableBudgetBytes, bufferBudgetBytes);
     }
 
-    private record BudgetedFactory(long tableBudgetBytes, long bufferBudgetBytes, Executor readers) implements Factory {
+    private record BudgetedFactory(long tableBudgetBytes, long bufferBudgetBytes) implements Factory {
         @Override
         public IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
             return new SegmentedIdIndex(settings(spec), files, archive, state);
@@ -117,7 +115,6 @@ public final class SegmentedIdIndex implements IdIndex {
                     spec.segmentRows(),
                     tableBudgetBytes,
                     bufferBudgetBytes,
-                    readers,
                     new IdHash(spec.hashKey()),
                     FingerprintTable.DEFAULT_MAX_PART_LINES);
         }
@@ -135,7 +132,20 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public Lookup lookUp(AttemptRows attempts, long stampMs) {
-        return lookup.of(attempts, stampMs);
+        AttemptRows same = new AttemptRows(attempts.array(), attempts.end(), attempts.end() + attempts.remainingBytes());
+        return lookUp(attempts, same.remainingBytes() == 0 ? List.of() : List.of(probe(same)), stampMs);
+    }
+
+    @Override
+    public Lookup lookUp(AttemptRows attempts, List<Probe> probes, long stampMs) {
+        return lookup.of(attempts, probes, stampMs);
+    }
+
+    @Override
+    public Probe probe(AttemptRows attempts) {
+        IdProbe probe = IdProbe.of(attempts, hash);
+        finder.advance(probe);
+        return probe;
     }
 
     @Override

@@ -71,6 +71,10 @@ final class Segments {
         return firstLive;
     }
 
+    long nowMs() {
+ return nowMs;
+}
+
     long firstKept() {
         return firstKept;
     }

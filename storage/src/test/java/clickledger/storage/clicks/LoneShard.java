@@ -78,7 +78,7 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     LoneShard(ClusterSpec spec, long maxOutboxBytes) {
         super(ShardId.click(0), spec, new MemoryFileStore());
         factory = new ClickShard.Builder(
-                SegmentedIdIndex.factory(64 << 20, 8 << 20, Runnable::run),
+                SegmentedIdIndex.factory(64 << 20, 8 << 20),
                 RunVerdictStore.FACTORY,
                 new ParquetArchive(),
                 maxOutboxBytes);

@@ -45,7 +45,7 @@ class LostIdIndexTest {
         lost.forEach(file -> shard.files().delete(file.name()));
 
         ClickShard.factory(
-                        SegmentedIdIndex.factory(1 << 20, 1 << 17, Runnable::run),
+                        SegmentedIdIndex.factory(1 << 20, 1 << 17),
                         RunVerdictStore.FACTORY,
                         new ParquetArchive())
                 .restore(shard.spec(), shard.files(), shard.checkpoint, lost);

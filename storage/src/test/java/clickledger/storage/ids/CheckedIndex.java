@@ -67,7 +67,7 @@ final class CheckedIndex implements AutoCloseable {
 
     static SegmentedIdIndex.Settings settings(int segmentRows, long budgetBytes) {
         return new SegmentedIdIndex.Settings(
-                segmentRows, budgetBytes, budgetBytes / 8, ForkJoinPool.commonPool(), new IdHash(7), 128);
+                segmentRows, budgetBytes, budgetBytes / 8, new IdHash(7), 128);
     }
 
     Attempt attempt(String id) {
@@ -79,13 +79,25 @@ final class CheckedIndex implements AutoCloseable {
         index.expire(nowMs);
     }
 
+    /** Attempts that were probed, and wait for their entry. */
+    record Probed(List<Attempt> attempts, IdIndex.Probe probe) {}
+
+    Probed probe(List<Attempt> attempts) {
+        return new Probed(attempts, index.probe(new AttemptRows(AttemptRows.pack(attempts))));
+    }
+
     List<Decision> append(List<Attempt> attempts) {
+        return appendProbed(List.of(probe(attempts)));
+    }
+
+    List<Decision> appendProbed(List<Probed> parts) {
+        List<Attempt> attempts = parts.stream().flatMap(part -> part.attempts().stream()).toList();
         assertEquals(nextPosition(), index.nextPosition());
         List<Decision> decisions = new ArrayList<>();
         byte[] packed = AttemptRows.pack(attempts);
         attempts.forEach(attempt -> decisions.add(apply(attempt, expectedClick(attempt.clickId()))));
 
-        IdIndex.Lookup lookup = index.lookUp(new AttemptRows(packed), nowMs);
+        IdIndex.Lookup lookup = index.lookUp(new AttemptRows(packed), parts.stream().map(Probed::probe).toList(), nowMs);
         Repeats repeats = lookup.repeats();
         assertArrayEquals(
                 IntStream.range(0, attempts.size())

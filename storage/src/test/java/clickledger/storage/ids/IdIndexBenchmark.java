@@ -123,7 +123,6 @@ final class IdIndexBenchmark {
                 1_000_000,
                 BUDGET_BYTES,
                 Runtime.getRuntime().maxMemory() / 8,
-                ForkJoinPool.commonPool(),
                 new IdHash(1),
                 FingerprintTable.DEFAULT_MAX_PART_LINES);
         return new SegmentedIdIndex(settings, files, archive, state);

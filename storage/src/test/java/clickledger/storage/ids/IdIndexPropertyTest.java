@@ -2,6 +2,8 @@ package clickledger.storage.ids;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.ClickRules;
@@ -41,7 +43,7 @@ class IdIndexPropertyTest {
         // Few lines and few fingerprints, down to one hash for all ids.
         long mask = List.of(0L, 0xE000_0000_0300_0000L, 0xFF80_0000_0000_0000L).get((int) (seed % 3));
         var settings = new SegmentedIdIndex.Settings(
-                40, seed % 2 * PLENTY, seed % 2 * PLENTY, Runnable::run, new IdHash(seed, mask), 128);
+                40, seed % 2 * PLENTY, seed % 2 * PLENTY, new IdHash(seed, mask), 128);
         run(seed, settings, 250, mask == 0 ? 8 : 40, 1_200_000);
     }
 
@@ -82,8 +84,10 @@ class IdIndexPropertyTest {
     private static void run(long seed, SegmentedIdIndex.Settings settings, int steps, int maxBatch, long maxStepMs)
             throws Exception {
         Random random = new Random(seed);
+        Random aside = new Random(~seed);
         RandomTraffic traffic = new RandomTraffic(random);
         try (CheckedIndex checked = new CheckedIndex(settings, FIRST_POSITION)) {
+            List<CheckedIndex.Probed> waiting = new ArrayList<>();
             for (int step = 0; step < steps; step++) {
                 boolean pause = random.nextInt(steps) < 2;
                 checked.advance(
@@ -93,13 +97,33 @@ class IdIndexPropertyTest {
                 if (random.nextInt(4) == 0) {
                     checked.append(traffic.verdict());
                 }
+                waitAside(checked, waiting, traffic, maxBatch, aside);
                 if (random.nextInt(steps) < 100) {
+                    IdIndex before = checked.index;
                     disturb(checked, traffic, random);
+                    if (!checked.index.equals(before)) {
+                        waiting.clear();
+                    }
                 }
             }
             checked.checkAllIds();
             checked.reopen();
             checked.checkAllIds();
+        }
+    }
+
+    /** Probes wait while segments roll, leave memory and expire. Their reads are made early, late or not at all. */
+    private static void waitAside(
+            CheckedIndex checked, List<CheckedIndex.Probed> waiting, RandomTraffic traffic, int maxBatch, Random random) {
+        if (random.nextInt(4) == 0) {
+            waiting.add(checked.probe(traffic.batch(1 + random.nextInt(maxBatch), checked.nowMs)));
+        }
+        if (!waiting.isEmpty() && random.nextInt(3) == 0) {
+            waiting.get(random.nextInt(waiting.size())).probe().reads().forEach(Runnable::run);
+        }
+        if (!waiting.isEmpty() && random.nextInt(12) == 0) {
+            checked.appendProbed(waiting);
+            waiting.clear();
         }
     }
 

@@ -229,7 +229,7 @@ class SegmentedIdIndexTest {
     void aSmallBudgetSpillsTheTableAndSurvivesDamageToTheSpill() {
         checked.close();
         checked = new CheckedIndex(
-                new SegmentedIdIndex.Settings(5000, 87_500, 12_500, Runnable::run, new IdHash(7), 1024));
+                new SegmentedIdIndex.Settings(5000, 87_500, 12_500, new IdHash(7), 1024));
         for (int segment = 0; segment < 30; segment++) {
             appendNew(5000);
         }

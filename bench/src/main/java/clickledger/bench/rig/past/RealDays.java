@@ -35,7 +35,7 @@ final class RealDays implements ArchivedRows {
     }
 
     Result write() {
-        IdIndex.Factory indexes = SegmentedIdIndex.factory(BUDGET_BYTES, BUDGET_BYTES, Runnable::run);
+        IdIndex.Factory indexes = SegmentedIdIndex.factory(BUDGET_BYTES, BUDGET_BYTES);
         byte[] before = indexes.stateBefore(firstSegment, past.firstPosition(firstSegment));
         List<ArchiveState.Day> days = new ArrayList<>();
         try (IdIndex ids = indexes.open(past.spec(), files, this, before)) {

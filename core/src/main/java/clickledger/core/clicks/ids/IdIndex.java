@@ -41,6 +41,15 @@ public interface IdIndex extends AutoCloseable {
         void restore(ClusterSpec spec, FileStore files, ArchivedRows archive, byte[] state, List<FileRef> lost);
     }
 
+    /** What the rolled segments say of some attempts. It stays valid, whatever the index does meanwhile. */
+    interface Probe {
+        /**
+         * The reads of files that it still needs, a few to a task. The tasks may run side by side on any threads, and must
+         * have ended when the probe is looked up. That makes the reads which they have not made.
+         */
+        List<Runnable> reads();
+    }
+
     /** What {@link #lookUp} found. It holds until the next call of the index. */
     interface Lookup {
         Repeats repeats();
@@ -61,6 +70,12 @@ public interface IdIndex extends AutoCloseable {
      * valid attempt stamped at most the horizon earlier, inclusive. Earlier rows among them count. It stores nothing.
      */
     Lookup lookUp(AttemptRows attempts, long stampMs);
+
+    /** The same for attempts that are those of the probes, joined in order. */
+    Lookup lookUp(AttemptRows attempts, List<Probe> probes, long stampMs);
+
+    /** Does the part of a lookup that no later attempt can change. It reads no locator and no row. The array must not change. */
+    Probe probe(AttemptRows attempts);
 
     /**
      * Stores the attempts in the open segment. It looks up nothing and reads no file.

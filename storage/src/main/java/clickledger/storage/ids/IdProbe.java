@@ -1,0 +1,83 @@
+package clickledger.storage.ids;
+
+import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.model.AttemptRows;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some ids, and their latest valid attempts in the segments before {@link #endSegment}. Rolled segments never change, so
+ * that stays true however long the ids wait for their entry. {@link IdFinder} fills it.
+ */
+final class IdProbe implements IdIndex.Probe {
+    /**
+     * A valid attempt in a rolled segment.
+     *
+     * @param hash by which it was found
+     * @param stampMs {@link #UNREAD_STAMP} unless the segment was about to leave the horizon
+     */
+    record Found(long hash, long segment, int row, long stampMs) {}
+
+    static final long UNREAD_STAMP = Long.MIN_VALUE;
+
+    /** Rows of UUIDs take a little more. */
+    private static final int USUAL_ROW_BYTES = 36;
+
+    final IdBatch ids;
+    final long[] eventTimesMs;
+    final int packedBytes;
+
+    /** What is still to be read before {@link #latest} holds. */
+    final List<FileSearch> searches = new ArrayList<>();
+
+    long endSegment;
+
+    private final @Nullable Found[] latest;
+
+    IdProbe(IdBatch ids, long[] eventTimesMs, int packedBytes) {
+        this.ids = ids;
+        this.eventTimesMs = eventTimesMs;
+        this.packedBytes = packedBytes;
+        latest = new Found[ids.count()];
+    }
+
+    static IdProbe of(AttemptRows attempts, IdHash hash) {
+        int packedBytes = attempts.remainingBytes();
+        int[] offsets = new int[packedBytes / USUAL_ROW_BYTES];
+        long[] eventTimesMs = new long[offsets.length];
+        int count = 0;
+        for (; attempts.next(); count++) {
+            if (count == offsets.length) {
+                offsets = IntArrays.grow(offsets, count + 1);
+                eventTimesMs = LongArrays.ensureCapacity(eventTimesMs, offsets.length);
+            }
+            offsets[count] = attempts.start();
+            eventTimesMs[count] = attempts.eventTimeMs();
+        }
+        long[] hashes = new long[count];
+        for (int place = 0; place < count; place++) {
+            hashes[place] = hash.of(attempts.array(), offsets[place]);
+        }
+        return new IdProbe(new IdBatch(attempts.array(), offsets, hashes, count), eventTimesMs, packedBytes);
+    }
+
+    @Override
+    public List<Runnable> reads() {
+        return List.copyOf(searches);
+    }
+
+    @Nullable
+    Found latest(int place) {
+        return latest[place];
+    }
+
+    void found(int place, Found attempt) {
+        Found known = latest[place];
+        if (known == null || known.segment() < attempt.segment()) {
+            latest[place] = attempt;
+        }
+    }
+}
