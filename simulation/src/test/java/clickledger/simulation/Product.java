@@ -103,9 +103,6 @@ final class Product {
     static ClickShard.Builder clicks(int node, ArchiveFormat archive) {
         long idBytes = ID_MEMORY_BYTES[node % ID_MEMORY_BYTES.length];
         return new ClickShard.Builder(
-                SegmentedIdIndex.factory(idBytes, idBytes / 8),
-                RunVerdictStore.FACTORY,
-                archive,
-                MAX_OUTBOX_BYTES);
+                SegmentedIdIndex.factory(idBytes, idBytes / 8), RunVerdictStore.FACTORY, archive, MAX_OUTBOX_BYTES);
     }
 }

@@ -78,8 +78,8 @@ public final class ManualLoop implements Loop {
 
     @Override
     public <T> CompletableFuture<T> blocking(Callable<T> work) {
- return background(work);
-}
+        return background(work);
+    }
 
     @Override
     public <T> CompletableFuture<T> query(Callable<T> work) {

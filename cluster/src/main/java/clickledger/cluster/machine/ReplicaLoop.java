@@ -3,7 +3,6 @@ package clickledger.cluster.machine;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /** A replica's {@link Loop}, as its host sees it. Safe for any thread. */

@@ -94,7 +94,7 @@ final class ClickMachine implements ShardState {
     /** Looks up the ids of an entry that would come next, with that clock. It changes nothing. */
     IdDecisions lookUp(
             Supplier<AttemptRows> attempts,
- List<IdIndex.Probe> probes,
+            List<IdIndex.Probe> probes,
             List<Writes.VerdictGroup> groups,
             Map<String, FiledClick> filed,
             long clockMs) {

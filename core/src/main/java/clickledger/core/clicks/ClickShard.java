@@ -106,13 +106,7 @@ public final class ClickShard implements Replica {
         queries = new FairQueue(context.loop(), TURNS);
         state = new ClickState(context, parts, saved);
         leader = new Leader(
-                context,
-                state.machine,
-                state.planner,
-                state.ids,
-                state.outbox,
-                state.archive,
-                parts.maxOutboxBytes());
+                context, state.machine, state.planner, state.ids, state.outbox, state.archive, parts.maxOutboxBytes());
         writes = new EarlyWrites(context, state.machine, leader);
         stories = new Stories(context, state.machine, state.ids);
         searches = new Searches(context, state.machine, state.ids);

@@ -2,8 +2,8 @@ package clickledger.core.clicks;
 
 import static java.util.Objects.requireNonNull;
 
-import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.archive.Archive;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.clicks.verdicts.Rejudging;
@@ -51,7 +51,7 @@ final class Leader {
         this.machine = machine;
         this.planner = planner;
         this.ids = ids;
- voidLookups = new VoidLookups(ids, context.loop(), machine::stampMs);
+        voidLookups = new VoidLookups(ids, context.loop(), machine::stampMs);
         this.outbox = outbox;
         this.archive = archive;
         this.maxOutboxBytes = maxOutboxBytes;
@@ -82,7 +82,9 @@ final class Leader {
     }
 
     long queuedBytes() {
-        return attemptBacklog.bytes() + verdictBacklog.bytes() + (attemptLookups == null ? 0 : attemptLookups.waitingBytes());
+        return attemptBacklog.bytes()
+                + verdictBacklog.bytes()
+                + (attemptLookups == null ? 0 : attemptLookups.waitingBytes());
     }
 
     long refusedItems() {
@@ -101,7 +103,7 @@ final class Leader {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
         int bytes = request.verdicts().stream().mapToInt(Leader::bytesOf).sum();
         if (admits(verdictBacklog, request.verdicts().size(), answer)) {
- verdictBacklog.add(bytes, answer);
+            verdictBacklog.add(bytes, answer);
             lookUp(request, bytes, answer);
         }
         return answer;

@@ -1,7 +1,7 @@
 package clickledger.core.clicks;
 
-import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.FiledClick;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.replica.Done;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

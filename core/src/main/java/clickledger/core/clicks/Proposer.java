@@ -1,8 +1,8 @@
 package clickledger.core.clicks;
 
-import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.FiledClick;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
@@ -184,7 +184,8 @@ final class Proposer {
         try {
             entry = join(taken, clockMs);
         } catch (RuntimeException failure) {
-            // The lookup makes the reads that failed aside. The caller may be a future's stage, where the failure would go unseen.
+            // The lookup makes the reads that failed aside. The caller may be a future's stage, where the failure would
+            // go unseen.
             Refusal refusal = cannotLookUp(context);
             taken.forEach(pending -> pending.answer().completeExceptionally(refusal));
             stop();
@@ -220,9 +221,9 @@ final class Proposer {
             bytes += pending.bytes();
             switch (pending) {
                 case Pending.Attempts some -> {
- attempts.write(some.request().rows(), 0, some.bytes());
- probes.add(some.probe());
-}
+                    attempts.write(some.request().rows(), 0, some.bytes());
+                    probes.add(some.probe());
+                }
                 case Pending.Verdicts some -> {
                     verdicts.add(some.group());
                     filed.putAll(some.filed());
@@ -233,8 +234,8 @@ final class Proposer {
                 }
             }
         }
-        IdDecisions findings =
-                machine.lookUp(() -> new AttemptRows(attempts.array(), 0, attempts.size()), probes, verdicts, filed, stampMs);
+        IdDecisions findings = machine.lookUp(
+                () -> new AttemptRows(attempts.array(), 0, attempts.size()), probes, verdicts, filed, stampMs);
         long[] delivered = tick || outbox.holdsMuchThatIsDelivered() ? outbox.acknowledged() : new long[0];
         Boundaries boundaries = planner.plan(rows, bytes, findings.stampMs(), tick);
         EntryDigest digest = EntryDigest.of(new AttemptRows(attempts.array(), 0, attempts.size()));

@@ -15,7 +15,7 @@ import java.util.function.Function;
  * A replica's side of {@link Judged#voids}, summed from its histories. Each term is added with the verdict that caused it, so
  * no set of ids is needed.
  *
- * @param isSound false if a history has a click void that its verdicts don't make void, or the reverse
+ * @param isSound false if a history has a click void that its verdicts don't make void, or the reverse, or lacks a verdict
  * @param isWhole false if an id has more verdicts than its history tells, so that terms may be missing
  */
 record VoidsDigest(long sum, boolean isSound, boolean isWhole) {
@@ -24,13 +24,18 @@ record VoidsDigest(long sum, boolean isSound, boolean isWhole) {
     static VoidsDigest of(List<VerdictRow> verdicts, Function<String, VerdictStory> stories, Billed billed) {
         Map<String, VerdictStory> read = new HashMap<>();
         long sum = 0;
+        boolean lost = false;
         for (VerdictRow row : verdicts) {
             VerdictStory story = read.computeIfAbsent(row.verdict().clickId(), stories);
             sum += matches(story, row.position(), billed) + flips(story, row.position(), billed);
+            // The terms of a void and its retraction cancel, so the sum can't show that both are lost.
+            lost |= row.stampMs() >= billed.startMs()
+                    && row.verdict().rulesVersion() > 1
+                    && story.lacks(row.position());
         }
         return new VoidsDigest(
                 sum,
-                read.values().stream().allMatch(story -> story.isCutShort() || story.addsUp()),
+                !lost && read.values().stream().allMatch(story -> story.isCutShort() || story.addsUp()),
                 read.values().stream().noneMatch(VerdictStory::isCutShort));
     }
 

@@ -18,10 +18,6 @@ import clickledger.storage.verdicts.RunVerdictStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** Joins each kind of shard's logic with its storage. */
 public final class Replicas {

@@ -1,7 +1,6 @@
 package clickledger.storage.ids;
 
 import clickledger.core.clicks.ids.ArchivedRows;
-import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.model.ClickIds;
 import clickledger.core.replica.Refusal;

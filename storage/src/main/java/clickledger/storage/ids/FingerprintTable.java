@@ -1,8 +1,8 @@
 package clickledger.storage.ids;
 
-import clickledger.core.model.AttemptColumns;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.AttemptColumns;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -74,7 +74,9 @@ final class IdFinder {
     KnownClick clickOf(long hash, byte[] id, long stampMs, @Nullable FiledClick filed) {
         int row = segments.open().latestRow(hash, id, 0);
         if (row != RowTable.NO_ROW) {
-            return isOpenRowWithinHorizon(row, stampMs) ? clickFrom(segments.open().number(), hash, id) : null;
+            return isOpenRowWithinHorizon(row, stampMs)
+                    ? clickFrom(segments.open().number(), hash, id)
+                    : null;
         }
         IdProbe probe = new IdProbe(new IdBatch(id, new int[1], new long[] {hash}, 1), new long[1], id.length);
         probe.endSegment = filed == null ? 0 : filed.segment() + 1;
@@ -88,7 +90,8 @@ final class IdFinder {
 
     /** Gives the live segments that the table names for the hash and that are no longer in memory, newest first. */
     void forEachFiledCandidate(long hash, Consumer<Segment> action) {
-        Candidates candidates = new Candidates(segments.firstLive(), segments.open().number());
+        Candidates candidates =
+                new Candidates(segments.firstLive(), segments.open().number());
         table.search(new long[] {hash}, 1, candidates);
         candidates.forEachNewestFirst((number, _) -> {
             if (segments.buffer(number) == null) {

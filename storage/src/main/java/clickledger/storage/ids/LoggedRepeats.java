@@ -29,7 +29,7 @@ final class LoggedRepeats {
         liveSegmentsBack = open.number() - firstLive;
         oldestMs = stampMs - ClickRules.HORIZON_MS;
         firstRow = open.rows();
- open.touchRows(repeats.previous());
+        open.touchRows(repeats.previous());
     }
 
     /** Returns the places of the duplicates among the rows that were just appended. */

@@ -1,8 +1,8 @@
 package clickledger.storage.ids;
 
 import clickledger.core.model.AttemptColumns;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import clickledger.core.model.ClickIds;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**

@@ -12,7 +12,6 @@ import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
-import clickledger.core.model.ClickIds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -232,7 +231,7 @@ final class Segment implements RawSegment, DecidedSegment {
     }
 
     /** With its directory in memory. */
-LocatorFile residentLocator() {
+    LocatorFile residentLocator() {
         LocatorFile open = openLocator;
         if (open == null || !open.ref().equals(locatorRef)) {
             open = new LocatorFile(new CheckedFile(store, writeLocator()), true);

@@ -19,7 +19,6 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.Claim;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +42,7 @@ public final class SegmentedIdIndex implements IdIndex {
     private static final int MAX_UNTABLED = 4;
 
     /** How an index is set up. Tests vary what users can't. */
-    record Settings(
-            int segmentRows,
-            long tableBudgetBytes,
-            long bufferBudgetBytes,
-            IdHash hash,
-            int maxPartLines) {}
+    record Settings(int segmentRows, long tableBudgetBytes, long bufferBudgetBytes, IdHash hash, int maxPartLines) {}
 
     private final int segmentRows;
     private final long segmentMemoryBytes;
@@ -132,7 +126,8 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public Lookup lookUp(AttemptRows attempts, long stampMs) {
-        AttemptRows same = new AttemptRows(attempts.array(), attempts.end(), attempts.end() + attempts.remainingBytes());
+        AttemptRows same =
+                new AttemptRows(attempts.array(), attempts.end(), attempts.end() + attempts.remainingBytes());
         return lookUp(attempts, same.remainingBytes() == 0 ? List.of() : List.of(probe(same)), stampMs);
     }
 

@@ -72,8 +72,8 @@ final class Segments {
     }
 
     long nowMs() {
- return nowMs;
-}
+        return nowMs;
+    }
 
     long firstKept() {
         return firstKept;

@@ -44,10 +44,7 @@ class LostIdIndexTest {
         assertThat(lost).hasSizeGreaterThan(STEPS);
         lost.forEach(file -> shard.files().delete(file.name()));
 
-        ClickShard.factory(
-                        SegmentedIdIndex.factory(1 << 20, 1 << 17),
-                        RunVerdictStore.FACTORY,
-                        new ParquetArchive())
+        ClickShard.factory(SegmentedIdIndex.factory(1 << 20, 1 << 17), RunVerdictStore.FACTORY, new ParquetArchive())
                 .restore(shard.spec(), shard.files(), shard.checkpoint, lost);
 
         assertThat(contents(lost)).containsExactlyElementsOf(before);

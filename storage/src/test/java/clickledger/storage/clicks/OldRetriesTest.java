@@ -92,7 +92,9 @@ class OldRetriesTest {
     }
 
     private static List<Attempt> attempts(String prefix, int count) {
-        return IntStream.range(0, count).mapToObj(i -> attempt(prefix + "-" + i)).toList();
+        return IntStream.range(0, count)
+                .mapToObj(i -> attempt(prefix + "-" + i))
+                .toList();
     }
 
     private static Attempt attempt(String id) {

@@ -27,7 +27,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -66,8 +65,7 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     static SegmentedIdIndex.Settings settings(int segmentRows, long budgetBytes) {
-        return new SegmentedIdIndex.Settings(
-                segmentRows, budgetBytes, budgetBytes / 8, new IdHash(7), 128);
+        return new SegmentedIdIndex.Settings(segmentRows, budgetBytes, budgetBytes / 8, new IdHash(7), 128);
     }
 
     Attempt attempt(String id) {
@@ -91,13 +89,15 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     List<Decision> appendProbed(List<Probed> parts) {
-        List<Attempt> attempts = parts.stream().flatMap(part -> part.attempts().stream()).toList();
+        List<Attempt> attempts =
+                parts.stream().flatMap(part -> part.attempts().stream()).toList();
         assertEquals(nextPosition(), index.nextPosition());
         List<Decision> decisions = new ArrayList<>();
         byte[] packed = AttemptRows.pack(attempts);
         attempts.forEach(attempt -> decisions.add(apply(attempt, expectedClick(attempt.clickId()))));
 
-        IdIndex.Lookup lookup = index.lookUp(new AttemptRows(packed), parts.stream().map(Probed::probe).toList(), nowMs);
+        IdIndex.Lookup lookup = index.lookUp(
+                new AttemptRows(packed), parts.stream().map(Probed::probe).toList(), nowMs);
         Repeats repeats = lookup.repeats();
         assertArrayEquals(
                 IntStream.range(0, attempts.size())

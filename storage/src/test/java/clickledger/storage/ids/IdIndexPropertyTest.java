@@ -2,11 +2,11 @@ package clickledger.storage.ids;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.ArrayList;
-import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.IdCheckpoint;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.ClickRules;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -42,8 +42,8 @@ class IdIndexPropertyTest {
     void agreesWhenHashesCollide(long seed) throws Exception {
         // Few lines and few fingerprints, down to one hash for all ids.
         long mask = List.of(0L, 0xE000_0000_0300_0000L, 0xFF80_0000_0000_0000L).get((int) (seed % 3));
-        var settings = new SegmentedIdIndex.Settings(
-                40, seed % 2 * PLENTY, seed % 2 * PLENTY, new IdHash(seed, mask), 128);
+        var settings =
+                new SegmentedIdIndex.Settings(40, seed % 2 * PLENTY, seed % 2 * PLENTY, new IdHash(seed, mask), 128);
         run(seed, settings, 250, mask == 0 ? 8 : 40, 1_200_000);
     }
 
@@ -114,7 +114,11 @@ class IdIndexPropertyTest {
 
     /** Probes wait while segments roll, leave memory and expire. Their reads are made early, late or not at all. */
     private static void waitAside(
-            CheckedIndex checked, List<CheckedIndex.Probed> waiting, RandomTraffic traffic, int maxBatch, Random random) {
+            CheckedIndex checked,
+            List<CheckedIndex.Probed> waiting,
+            RandomTraffic traffic,
+            int maxBatch,
+            Random random) {
         if (random.nextInt(4) == 0) {
             waiting.add(checked.probe(traffic.batch(1 + random.nextInt(maxBatch), checked.nowMs)));
         }

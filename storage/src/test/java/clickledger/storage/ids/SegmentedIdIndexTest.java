@@ -228,8 +228,7 @@ class SegmentedIdIndexTest {
     @Test
     void aSmallBudgetSpillsTheTableAndSurvivesDamageToTheSpill() {
         checked.close();
-        checked = new CheckedIndex(
-                new SegmentedIdIndex.Settings(5000, 87_500, 12_500, new IdHash(7), 1024));
+        checked = new CheckedIndex(new SegmentedIdIndex.Settings(5000, 87_500, 12_500, new IdHash(7), 1024));
         for (int segment = 0; segment < 30; segment++) {
             appendNew(5000);
         }

@@ -20,6 +20,13 @@ final class Catalog {
     Catalog(ReplicaContext context, ArchiveState state) {
         days = new Days(context.files(), context.spec().calendar(), state.days());
         listed = new ArrayList<>(state.listed());
+        for (int i = 0; i < listed.size(); i++) {
+            // A line under a wrong number would have that segment's files deleted, as if they had lost to its own.
+            if (listed.get(i).number() != days.endSegment() + i) {
+                throw new IllegalStateException("the checkpoint lists segment "
+                        + listed.get(i).number() + " in place of " + (days.endSegment() + i));
+            }
+        }
     }
 
     ArchiveState state() {

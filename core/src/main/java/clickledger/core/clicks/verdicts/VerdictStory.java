@@ -30,6 +30,12 @@ public record VerdictStory(List<ToldVerdict> verdicts, List<Charge> voidClicks) 
         return verdicts.size() >= VerdictHistory.MAX_TOLD;
     }
 
+    /** Whether the verdict at this position is not told, although there was room for it. */
+    public boolean lacks(long position) {
+        return verdicts.size() < VerdictHistory.MAX_TOLD / 2
+                && verdicts.stream().noneMatch(told -> told.stored().position() == position);
+    }
+
     /** Whether the void clicks are those on which the verdicts leave a void. */
     public boolean addsUp() {
         return verdicts.stream()
