@@ -77,11 +77,6 @@ public final class ManualLoop implements Loop {
     }
 
     @Override
-    public <T> CompletableFuture<T> blocking(Callable<T> work) {
-        return background(work);
-    }
-
-    @Override
     public <T> CompletableFuture<T> query(Callable<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
         if (holdingQueries) {

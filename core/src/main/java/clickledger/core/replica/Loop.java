@@ -19,7 +19,9 @@ public interface Loop extends Executor {
     <T> CompletableFuture<T> background(Callable<T> work);
 
     /** Like {@link #background}, for work that waits for a disk and must not queue behind long computing. */
-    <T> CompletableFuture<T> blocking(Callable<T> work);
+    default <T> CompletableFuture<T> blocking(Callable<T> work) {
+        return background(work);
+    }
 
     /** Runs a read of immutable state on another thread. The future completes there, not on the loop. */
     <T> CompletableFuture<T> query(Callable<T> work);

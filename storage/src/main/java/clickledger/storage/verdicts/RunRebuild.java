@@ -49,11 +49,6 @@ final class RunRebuild implements VerdictStore.Rebuild {
         }
 
         @Override
-        public <T> CompletableFuture<T> blocking(Callable<T> work) {
-            return background(work);
-        }
-
-        @Override
         public <T> CompletableFuture<T> query(Callable<T> work) {
             return background(work);
         }
