@@ -44,6 +44,8 @@ final class FileDigest {
             }
         }
         stored.check(stored.sha256().equals(file.sha256()), "it has another SHA-256 than its writer says");
+        // Copies and repairs go by the CRC alone. Listed with that of wrong bytes, they would replace every right file.
+        stored.check(stored.crc32c() == file.ref().crc32c(), "it has another CRC-32C than its writer says");
         stored.check(
                 sum.minEventTimeMs == file.minEventTimeMs() && sum.maxEventTimeMs == file.maxEventTimeMs(),
                 "it has other event times than its writer says");

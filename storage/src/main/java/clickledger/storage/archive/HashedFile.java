@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import java.util.zip.CRC32C;
 import static clickledger.storage.archive.BitPacking.PADDING_BYTES;
 
 import clickledger.core.io.ByteReader;
@@ -12,13 +13,14 @@ import java.util.HexFormat;
 
 /**
  * A file whose pages are read in order, through a window that is hashed as it moves. So one reading serves the pages and
- * the SHA-256. A piece is valid only until the next is read.
+ * both checksums. A piece is valid only until the next is read.
  */
 final class HashedFile extends StoredFile {
     /** It stays in the processor's cache from the reading to the decoding. */
     private static final int STEP_BYTES = 128 << 10;
 
     private final MessageDigest digest = Sha256.newDigest();
+    private final CRC32C crc = new CRC32C();
     private byte[] window = new byte[0];
     private long windowStart;
     private long windowEnd;
@@ -50,6 +52,11 @@ final class HashedFile extends StoredFile {
         return HexFormat.of().formatHex(digest.digest());
     }
 
+    /** Of the very bytes that {@link #sha256} has hashed. */
+    int crc32c() {
+        return (int) crc.getValue();
+    }
+
     private void step(long keepFrom) {
         int kept = (int) (windowEnd - keepFrom);
         int more = (int) Math.min(STEP_BYTES, ref.sizeBytes() - windowEnd);
@@ -58,6 +65,7 @@ final class HashedFile extends StoredFile {
         window = ByteArrays.grow(window, kept + more + PADDING_BYTES, kept);
         store.read(ref.name(), windowEnd, window, kept, more);
         digest.update(window, kept, more);
+        crc.update(window, kept, more);
         windowEnd += more;
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.storage.archive;
 
+import clickledger.core.io.FileRef;
 import static clickledger.storage.archive.ReleasedBytesTest.listedAs;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -129,6 +130,23 @@ class ParquetArchiveTest {
             bytes[at] ^= (byte) (1 << (at % 8));
         }
         assertThat(format.digest(store, segment)).isEqualTo(sound);
+    }
+
+    /** A bit flipped after the writer took the hash, and the checker has written the right file over its copy meanwhile. */
+    @Test
+    void theCheckRefusesTheRightBytesUnderTheChecksumOfWrongOnes() {
+        ArchivedSegment right = write(ChangingRows.of(4, 40));
+        ArchiveFile file = right.attempts();
+        FileRef ref = new FileRef(file.ref().name(), file.ref().sizeBytes(), file.ref().crc32c() ^ 1);
+        ArchivedSegment wrong = new ArchivedSegment(
+                right.number(),
+                right.firstPosition(),
+                right.firstStampMs(),
+                right.lastStampMs(),
+                new ArchiveFile(ref, file.sha256(), file.rows(), file.minEventTimeMs(), file.maxEventTimeMs()),
+                right.verdicts());
+
+        assertThatThrownBy(() -> format.digest(store, wrong)).hasMessageContaining("another CRC-32C");
     }
 
     @Test
