@@ -18,8 +18,12 @@ final class ClickClaims {
     static List<Claim> of(ClickShard.Builder parts, Checkpoint checkpoint) {
         SavedShard saved = SavedShard.decode(checkpoint.state());
         Set<FileRef> listed = new HashSet<>(checkpoint.files());
-        if (!listed.containsAll(saved.archive().files())
-                || !listed.containsAll(saved.outbox().files())) {
+        Stream<List<FileRef>> needed = Stream.of(
+                saved.archive().files(),
+                saved.outbox().files(),
+                saved.ids() == null ? List.of() : parts.ids().files(saved.ids()),
+                saved.verdicts() == null ? List.of() : parts.verdicts().files(saved.verdicts()));
+        if (!needed.allMatch(listed::containsAll)) {
             throw new FormatException("its state names other files than it lists");
         }
         ClickMachine.State machine = saved.machine();

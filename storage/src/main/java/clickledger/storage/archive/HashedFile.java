@@ -1,6 +1,5 @@
 package clickledger.storage.archive;
 
-import java.util.zip.CRC32C;
 import static clickledger.storage.archive.BitPacking.PADDING_BYTES;
 
 import clickledger.core.io.ByteReader;
@@ -10,6 +9,7 @@ import clickledger.core.io.Sha256;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.zip.CRC32C;
 
 /**
  * A file whose pages are read in order, through a window that is hashed as it moves. So one reading serves the pages and

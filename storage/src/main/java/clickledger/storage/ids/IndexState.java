@@ -62,6 +62,10 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
                 .toList();
     }
 
+    static List<FileRef> files(byte[] state) {
+        return Stored.parse(state).lines().stream().map(StoredSegment::locator).toList();
+    }
+
     private record StoredSegment(SegmentInfo info, int newIds, FileRef locator) {}
 
     private record Stored(Borders borders, long nextPosition, List<StoredSegment> lines) {

@@ -93,6 +93,11 @@ public final class SegmentedIdIndex implements IdIndex {
         }
 
         @Override
+        public List<FileRef> files(byte[] state) {
+            return IndexState.files(state);
+        }
+
+        @Override
         public byte[] stateBefore(long segment, long position) {
             return new IndexState(new IndexState.Borders(segment, segment), position, List.of())
                     .write()

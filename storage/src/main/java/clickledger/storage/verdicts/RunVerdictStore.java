@@ -57,6 +57,13 @@ public final class RunVerdictStore implements VerdictStore {
         }
 
         @Override
+        public List<FileRef> files(byte[] state) {
+            return Wire.unpack(state, State.class).runs().stream()
+                    .map(RunInfo::file)
+                    .toList();
+        }
+
+        @Override
         public @Nullable Rebuild rebuild(ClusterSpec spec, FileStore files, byte[] state, List<FileRef> lost) {
             State saved = Wire.unpack(state, State.class);
             List<RunInfo> wanted = saved.runs().stream()

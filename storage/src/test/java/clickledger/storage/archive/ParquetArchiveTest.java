@@ -1,6 +1,5 @@
 package clickledger.storage.archive;
 
-import clickledger.core.io.FileRef;
 import static clickledger.storage.archive.ReleasedBytesTest.listedAs;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import clickledger.core.clicks.ids.ArchivedRows.Row;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
@@ -137,7 +137,8 @@ class ParquetArchiveTest {
     void theCheckRefusesTheRightBytesUnderTheChecksumOfWrongOnes() {
         ArchivedSegment right = write(ChangingRows.of(4, 40));
         ArchiveFile file = right.attempts();
-        FileRef ref = new FileRef(file.ref().name(), file.ref().sizeBytes(), file.ref().crc32c() ^ 1);
+        FileRef ref = new FileRef(
+                file.ref().name(), file.ref().sizeBytes(), file.ref().crc32c() ^ 1);
         ArchivedSegment wrong = new ArchivedSegment(
                 right.number(),
                 right.firstPosition(),

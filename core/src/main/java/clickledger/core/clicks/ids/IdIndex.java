@@ -31,6 +31,9 @@ public interface IdIndex extends AutoCloseable {
         /** What sound replicas have alike in an {@link IdCheckpoint#state}. */
         List<Claim> claims(byte[] state);
 
+        /** The files that such a state needs. */
+        List<FileRef> files(byte[] state);
+
         /** The state of an index that knows nothing before this segment, which starts at this position. */
         byte[] stateBefore(long segment, long position);
 

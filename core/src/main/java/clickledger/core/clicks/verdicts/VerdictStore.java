@@ -30,6 +30,9 @@ public interface VerdictStore {
         /** What sound replicas have alike in such a state. */
         List<Claim> claims(byte[] state);
 
+        /** The files that such a state needs. */
+        List<FileRef> files(byte[] state);
+
         /** Begins to make the lost files of a state again. No store may be open on the files. Null if none is its own. */
         @Nullable
         Rebuild rebuild(ClusterSpec spec, FileStore files, byte[] state, List<FileRef> lost);
