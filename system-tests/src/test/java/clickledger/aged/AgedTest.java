@@ -4,6 +4,9 @@ import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import clickledger.bench.rig.past.Step;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import clickledger.bench.rig.past.Fabricator;
 import clickledger.bench.rig.past.Past;
 import clickledger.cli.api.ClusterOptions;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Real nodes on a fabricated past. */
+@Execution(ExecutionMode.CONCURRENT)
 class AgedTest {
     private static final Instant CREATED = Instant.parse("2026-01-01T06:15:00Z");
     private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -212,9 +216,9 @@ class AgedTest {
         cluster = LocalCluster.create(
                 root.resolve("cluster"), Ports.free(), new LocalCluster.Shape(nodes, CREATED, settings));
         past = new Past(cluster.node(1).config().spec(), days, segmentsPerDay, Past.FULL_REAL_DAYS, 2);
-        for (LocalNode node : cluster.nodes()) {
-            Fabricator.seed(past, node.config());
-        }
+        Step.runSideBySide(cluster.nodes().stream()
+                .<Step>map(node -> () -> Fabricator.seed(past, node.config()))
+                .toList());
     }
 
     private void start() throws IOException {

@@ -38,40 +38,53 @@ record AgedBench(Clusters clusters, LoadOptions load, Output output) {
 
     /** Fails if an answer is wrong. */
     void run(int oldDays) throws IOException {
-        Result result = new Result(YOUNG_DAYS, oldDays, measure(YOUNG_DAYS), measure(oldDays));
-        output.report(result, _ -> {
-            output.line("%-44s %,9d days %,9d days %8s", "", YOUNG_DAYS, oldDays, "ratio");
+        Map<String, Double> young;
+        try (AgedCluster aged = fabricate(YOUNG_DAYS)) {
+            young = measure(aged);
+        }
+        try (AgedCluster aged = fabricate(oldDays)) {
+            report(new Result(YOUNG_DAYS, oldDays, young, measure(aged)));
+            output.progress("deleting %s", aged.cluster.directory());
+        }
+    }
+
+    private void report(Result result) {
+        if (!output.json()) {
+            output.line("%-44s %,9d days %,9d days %8s", "", result.youngDays(), result.oldDays(), "ratio");
             result.young().forEach((row, young) -> {
                 double old = Objects.requireNonNull(result.old().get(row));
                 output.line("%-44s %,14.2f %,14.2f %8.2f", row, young, old, old / young);
             });
-        });
+        }
+        output.printJson(result);
     }
 
-    private Map<String, Double> measure(int days) throws IOException {
+    private AgedCluster fabricate(int days) throws IOException {
+        long startNs = System.nanoTime();
+        AgedCluster aged = clusters.of(days);
+        output.progress("%,d days: fabricated in %s, in %.0f s", days, aged.cluster.directory(), secondsSince(startNs));
+        return aged;
+    }
+
+    private Map<String, Double> measure(AgedCluster aged) throws IOException {
         Map<String, Double> rows = new LinkedHashMap<>();
         long startNs = System.nanoTime();
-        try (AgedCluster aged = clusters.of(days)) {
-            output.progress(
-                    "%,d days: fabricated in %s, in %.0f s", days, aged.cluster.directory(), secondsSince(startNs));
-            rows.put("archive files, thousands", aged.past.archiveFiles() / 1e3);
-            rows.put("start, s", startSeconds(aged));
-            AgedSeals seals = new AgedSeals(aged.client, aged.past);
-            seals.awaitLastOfPast();
-            measureReads(aged, rows);
-            measureSeals(aged, seals, rows);
-            AgedUpkeep upkeep = new AgedUpkeep(aged);
-            rows.put(
-                    "a nightly backup, s",
-                    upkeep.nightlyBackupSeconds(night -> seals.seal(aged.past.days() + WARM_UP_SEALS + SEALS + night)));
-            upkeep.measureScrubbing(rows);
-            output.progress("%,d days: %s", days, rows);
-            rows.put(
-                    String.format(Locale.ROOT, "confirmation p99 at %,.0f/s, ms", load.peak()),
-                    confirmationP99Ms(aged));
-            aged.scratch.succeeded();
-            output.progress("%,d days: measured after %.0f s; deleting", days, secondsSince(startNs));
-        }
+        rows.put("archive files, thousands", aged.past.archiveFiles() / 1e3);
+        rows.put("start, s", startSeconds(aged));
+        AgedSeals seals = new AgedSeals(aged.client, aged.past);
+        seals.awaitLastOfPast();
+        measureReads(aged, rows);
+        // Before the seals, each of which makes one more day old within seconds.
+        AgedUpkeep upkeep = new AgedUpkeep(aged);
+        upkeep.awaitColdMover();
+        upkeep.measureScrubbing(rows);
+        measureSeals(aged, seals, rows);
+        rows.put(
+                "a nightly backup, s",
+                upkeep.nightlyBackupSeconds(night -> seals.seal(aged.past.days() + WARM_UP_SEALS + SEALS + night)));
+        output.progress("%,d days, after %.0f s: %s", aged.past.days(), secondsSince(startNs), rows);
+        rows.put(String.format(Locale.ROOT, "confirmation p99 at %,.0f/s, ms", load.peak()), confirmationP99Ms(aged));
+        aged.scratch.succeeded();
         return rows;
     }
 

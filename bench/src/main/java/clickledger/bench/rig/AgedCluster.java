@@ -1,5 +1,12 @@
 package clickledger.bench.rig;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import clickledger.core.replica.ShardId;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.bench.rig.past.Step;
 import clickledger.bench.rig.past.Fabricator;
 import clickledger.bench.rig.past.Past;
 import clickledger.cli.api.ClusterOptions;
@@ -19,9 +26,12 @@ final class AgedCluster implements AutoCloseable {
     /** Every age ends here, at a cut under the default zone and grace. */
     private static final Instant END = Instant.parse("2027-01-01T06:15:00Z");
 
+    static final ShardId CLICKS = ShardId.click(0);
+
     final ScratchCluster scratch;
     final LocalCluster cluster;
     final Past past;
+    final Path backups;
     final ClusterOptions address;
     final ClickLedgerClient client;
 
@@ -35,9 +45,10 @@ final class AgedCluster implements AutoCloseable {
         scratch = new ScratchCluster(place, false, new LocalCluster.Shape(nodes, created, all), launch);
         cluster = scratch.cluster();
         past = new Past(cluster.node(1).config().spec(), days, Past.FULL_SEGMENTS_PER_DAY, Past.FULL_REAL_DAYS);
-        for (LocalNode node : cluster.nodes()) {
-            Fabricator.seed(past, node.config());
-        }
+        backups = cluster.directory().resolve("backups");
+        List<Step> steps = new ArrayList<>(List.of(this::backUpStandIns));
+        cluster.nodes().forEach(node -> steps.add(() -> Fabricator.seed(past, node.config())));
+        Step.runSideBySide(steps);
         Processes.syncFileSystem(cluster.directory());
         address = ClusterOptions.of(cluster.directory());
         client = address.client().open();
@@ -46,6 +57,20 @@ final class AgedCluster implements AutoCloseable {
     @Override
     public void close() {
         client.close();
+        cluster.kill();
+        List<Step> steps = new ArrayList<>(List.of(() -> ScratchCluster.delete(backups)));
+        for (LocalNode node : cluster.nodes()) {
+            steps.add(() -> ScratchCluster.delete(node.dataDir().resolve(CLICKS.toString())));
+            steps.add(() -> ScratchCluster.delete(node.config().coldDir()));
+        }
+        Step.runSideBySide(steps);
         scratch.close();
     }
+
+    private void backUpStandIns() throws IOException {
+        Files.createDirectories(backups.resolve(CLICKS.toString()));
+        BackupFolder folder = new BackupFolder(backups);
+        Fabricator.backUpStandIns(past, file -> backups.resolve(folder.pathOf(CLICKS, file)));
+    }
+
 }

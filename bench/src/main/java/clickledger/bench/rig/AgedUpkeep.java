@@ -3,6 +3,11 @@ package clickledger.bench.rig;
 import static clickledger.bench.rig.AgedBench.median;
 import static clickledger.bench.rig.AgedBench.require;
 
+import java.io.UncheckedIOException;
+import clickledger.cli.local.Polling;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.host.ColdProgress;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.cli.backup.HttpBackupSource;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.backup.Backup;
@@ -27,11 +32,12 @@ import java.util.function.IntConsumer;
 /** Measures the work that goes over all of a cluster's files: nightly backups, and scrubbing. */
 record AgedUpkeep(AgedCluster aged) {
     private static final int NIGHTS = 3;
-    private static final Duration IDLE = Duration.ofSeconds(30);
+    private static final Duration IDLE = Duration.ofSeconds(20);
+    private static final Duration MOVING = Duration.ofMinutes(5);
 
     /** The median of some backups, each after one more day and each pruning the last. */
     double nightlyBackupSeconds(IntConsumer sealDay) throws IOException {
-        Path directory = aged.cluster.directory().resolve("backups");
+        Path directory = aged.backups;
         BackupFolder folder = new BackupFolder(directory);
         BackupSource source = new HttpBackupSource(aged.client);
         linkPast(source, folder, directory);
@@ -45,6 +51,23 @@ record AgedUpkeep(AgedCluster aged) {
             require(result.copiedFiles() > 0, "a backup copied nothing of a new day");
         }
         return median(seconds);
+    }
+
+    /** The last days of a fabricated past leave it some files to move. */
+    void awaitColdMover() {
+        NodeConfig config = aged.cluster.node(1).config();
+        long lastColdMs = aged.past.endMs() - config.settings().get(Setting.RETENTION_HOT).toMillis();
+        int firstHot = config.spec().calendar().firstUncutPeriod(lastColdMs);
+        ColdProgress progress = new ColdProgress(new LocalDisk(config.dataDir()), AgedCluster.CLICKS);
+        require(Polling.until(MOVING, () -> nextToMove(progress) >= firstHot), "old files did not move to the cold folder");
+    }
+
+    private static int nextToMove(ColdProgress progress) {
+        try {
+            return progress.read().orElseThrow().nextPeriod();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** An idle node does little else. */
@@ -63,9 +86,10 @@ record AgedUpkeep(AgedCluster aged) {
         rows.put("idle CPU, % of a core", 100 * (Processes.cpuNs(process) - cpuNs) / tookNs);
     }
 
-    /** Stands in for the hours of a first backup, with hard links to the node's own files. */
+    /** Stands in for the hours of a first backup, with hard links to the node's own files. The oldest days' are there already. */
     private void linkPast(BackupSource source, BackupFolder folder, Path directory) throws IOException {
         NodeConfig config = aged.cluster.node(1).config();
+        String firstRealPart = ArchiveNames.ofDay(aged.past.period(aged.past.firstRealDay()));
         for (ShardId shard : config.spec().allShards()) {
             Path files = config.dataDir().resolve(shard + "/files");
             Files.createDirectories(directory.resolve(shard.toString()));
@@ -73,7 +97,7 @@ record AgedUpkeep(AgedCluster aged) {
                     source.checkpoint(shard, config.nodeId()).orElseThrow().files()) {
                 Path own = files.resolve(listed.name());
                 link(directory.resolve(folder.pathOf(shard, listed)), own);
-                if (CheckpointPart.isPart(listed)) {
+                if (CheckpointPart.isPart(listed) && listed.name().compareTo(firstRealPart) >= 0) {
                     for (FileRef named : CheckpointPart.namedIn(listed.name(), Files.readAllBytes(own))) {
                         link(directory.resolve(folder.pathOf(shard, named)), files.resolve(named.name()));
                     }

@@ -1,5 +1,6 @@
 package clickledger.bench.rig.past;
 
+import java.util.function.Function;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.ColdProgress;
@@ -30,16 +31,12 @@ import java.util.stream.Stream;
 public final class Fabricator {
     private static final ShardId CLICKS = ShardId.click(0);
     private static final ShardId LEDGER = ShardId.ledger(0);
-    private static final int THREADS = 5;
+    private static final int THREADS = 2;
 
     private final Past past;
     private final NodeConfig config;
     private final Seeding seeding;
     private final int coldDays;
-
-    private interface Step {
-        void run() throws IOException;
-    }
 
     private Fabricator(Past past, NodeConfig config) {
         this.past = past;
@@ -55,6 +52,11 @@ public final class Fabricator {
         config.definition().continuing(past.spec(), "fabricated").write(config.configDir());
     }
 
+    /** Puts the files from before the real days where a backup would have them. The caller makes the shard's folder. */
+    public static void backUpStandIns(Past past, Function<FileRef, Path> pathOf) throws IOException {
+        new StandIns(past).linkCopies(past.days(), pathOf);
+    }
+
     private void seed() throws IOException {
         PlainFolder clicks = new PlainFolder(Files.createDirectories(seeding.filesFolder(CLICKS)));
         Path cold = coldFolder(CLICKS);
@@ -63,11 +65,10 @@ public final class Fabricator {
                 THREADS, Thread.ofPlatform().name("fabricate-", 0).factory())) {
             var real = CompletableFuture.supplyAsync(() -> new RealDays(past, clicks).write(), pool);
             var earlier = CompletableFuture.supplyAsync(() -> standIns.writeManifests(clicks), pool);
-            CompletableFuture.allOf(
-                            start(() -> standIns.linkHot(clicks.directory(), cold, coldDays), pool),
-                            start(() -> standIns.linkCold(cold, coldDays), pool),
-                            start(this::bill, pool))
-                    .join();
+            Step.runSideBySide(List.of(
+                    () -> standIns.linkHot(clicks.directory(), cold, coldDays),
+                    () -> standIns.linkCopies(coldDays, file -> cold.resolve(ColdFolder.coldName(file))),
+                    this::bill));
             installClicks(earlier.join(), real.join());
         }
         int moved = Math.clamp(coldDays, 0, past.firstRealDay());
@@ -116,15 +117,4 @@ public final class Fabricator {
         return Files.createDirectories(config.coldDir().resolve(shard.toString()));
     }
 
-    private static CompletableFuture<Void> start(Step step, ExecutorService pool) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    try {
-                        step.run();
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                },
-                pool);
-    }
 }

@@ -85,7 +85,7 @@ public record Past(ClusterSpec spec, int days, int segmentsPerDay, int realDays,
                 .toList();
     }
 
-    int firstRealDay() {
+    public int firstRealDay() {
         return days - realDays;
     }
 

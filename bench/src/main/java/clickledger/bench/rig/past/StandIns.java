@@ -46,7 +46,7 @@ final class StandIns {
         return days;
     }
 
-    /** The first {@code coldDays} are links to what {@link #linkCold} makes. */
+    /** The first {@code coldDays} are links to what {@link #linkCopies} makes. */
     void linkHot(Path hot, Path cold, int coldDays) throws IOException {
         for (int day = 0; day < past.firstRealDay(); day++) {
             Maker first = day < coldDays
@@ -57,11 +57,12 @@ final class StandIns {
         }
     }
 
-    void linkCold(Path cold, int coldDays) throws IOException {
-        for (int day = 0; day < Math.min(coldDays, past.firstRealDay()); day++) {
+    /** Makes the first days' files in a cold folder or a backup. */
+    void linkCopies(int days, Function<FileRef, Path> pathOf) throws IOException {
+        for (int day = 0; day < Math.min(days, past.firstRealDay()); day++) {
             link(
                     day,
-                    file -> cold.resolve(ColdFolder.coldName(file)),
+                    pathOf,
                     (path, _, content) -> Files.write(path, content));
         }
     }
