@@ -4,11 +4,9 @@ import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import clickledger.bench.rig.past.Step;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import clickledger.bench.rig.past.Fabricator;
 import clickledger.bench.rig.past.Past;
+import clickledger.bench.rig.past.Step;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
@@ -36,6 +34,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 
 /** Real nodes on a fabricated past. */

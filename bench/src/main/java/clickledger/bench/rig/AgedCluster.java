@@ -1,24 +1,24 @@
 package clickledger.bench.rig;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import clickledger.core.replica.ShardId;
-import clickledger.cluster.backup.BackupFolder;
-import clickledger.bench.rig.past.Step;
 import clickledger.bench.rig.past.Fabricator;
 import clickledger.bench.rig.past.Past;
+import clickledger.bench.rig.past.Step;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.config.Setting;
+import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A cluster of one shard that has run for some days at the full number of files. It is deleted when it is closed. */
@@ -72,5 +72,4 @@ final class AgedCluster implements AutoCloseable {
         BackupFolder folder = new BackupFolder(backups);
         Fabricator.backUpStandIns(past, file -> backups.resolve(folder.pathOf(CLICKS, file)));
     }
-
 }

@@ -3,22 +3,22 @@ package clickledger.bench.rig;
 import static clickledger.bench.rig.AgedBench.median;
 import static clickledger.bench.rig.AgedBench.require;
 
-import java.io.UncheckedIOException;
-import clickledger.cli.local.Polling;
-import clickledger.cluster.machine.LocalDisk;
-import clickledger.cluster.host.ColdProgress;
-import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.cli.backup.HttpBackupSource;
 import clickledger.cli.local.LocalNode;
+import clickledger.cli.local.Polling;
 import clickledger.cluster.backup.Backup;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.backup.BackupSource;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.host.ColdProgress;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -56,10 +56,13 @@ record AgedUpkeep(AgedCluster aged) {
     /** The last days of a fabricated past leave it some files to move. */
     void awaitColdMover() {
         NodeConfig config = aged.cluster.node(1).config();
-        long lastColdMs = aged.past.endMs() - config.settings().get(Setting.RETENTION_HOT).toMillis();
+        long lastColdMs =
+                aged.past.endMs() - config.settings().get(Setting.RETENTION_HOT).toMillis();
         int firstHot = config.spec().calendar().firstUncutPeriod(lastColdMs);
         ColdProgress progress = new ColdProgress(new LocalDisk(config.dataDir()), AgedCluster.CLICKS);
-        require(Polling.until(MOVING, () -> nextToMove(progress) >= firstHot), "old files did not move to the cold folder");
+        require(
+                Polling.until(MOVING, () -> nextToMove(progress) >= firstHot),
+                "old files did not move to the cold folder");
     }
 
     private static int nextToMove(ColdProgress progress) {

@@ -74,6 +74,9 @@ final class Recovery {
 
     private long distrustedUntilMs;
 
+    /** Whatever took a file away may have taken old ones too. Wrong bytes in one file say nothing of the others. */
+    private boolean missedAFile;
+
     Recovery(HostServices services, ShardId shard, ShardFolder folder, Set<String> suspects) {
         this.services = services;
         this.shard = shard;
@@ -100,6 +103,7 @@ final class Recovery {
                     present.clear();
                     copied.clear();
                     wholeParts.clear();
+                    missedAFile = false;
                     return attempt.installed
                             ? Outcome.COPIED
                             : attempt.ownIsBroken ? Outcome.LACKS_FILES : Outcome.WHOLE;
@@ -158,8 +162,13 @@ final class Recovery {
             if (own != null) {
                 member.restore(own.base());
             }
-            skipped = own == null || !suspects.isEmpty() ? Set.of() : oldParts(own.files());
-            return repairFiles(own)
+            List<FileRef> listed = own == null ? List.of() : own.files();
+            List<String> doubted = List.copyOf(suspects);
+            return loop.blocking(() -> oldPartsWithout(doubted, listed))
+                    .thenCompose(unsuspected -> {
+                        skipped = unsuspected;
+                        return repairFiles(own);
+                    })
                     .thenCompose(_ -> needsCopy(own == null ? -1 : own.index()))
                     .thenCompose(needed -> needed ? copyCheckpoint(1) : dropDamagedCheckpoint());
         }
@@ -242,16 +251,18 @@ final class Recovery {
             Function<FileRef, CompletableFuture<Boolean>> fetch = file -> {
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());
                 distrustedUntilMs = loop.elapsedMs() + DISTRUST_MS;
-                return loop.blocking(() -> unlinkIfForeign(file)).thenCompose(_ -> copier.copyFromAny(file, 0));
+                return loop.blocking(() -> isGone(file)).thenCompose(gone -> {
+                    missedAFile |= gone;
+                    return copier.copyFromAny(file, 0);
+                });
             };
             List<FileRef> files = own == null ? List.of() : own.files();
             files.forEach(file -> wholeParts.remove(file.name()));
             return walk(files, trusted, fetch)
                     .thenCompose(_ -> {
-                        if (skipped.isEmpty() || loop.elapsedMs() >= distrustedUntilMs) {
+                        if (skipped.isEmpty() || !missedAFile) {
                             return Steps.done();
                         }
-                        // Whatever took a recent file may have taken old ones too.
                         skipped = Set.of();
                         return walk(files, trusted, fetch);
                     })
@@ -269,12 +280,21 @@ final class Recovery {
                     .thenCompose(_ -> own == null || lost.isEmpty() ? Steps.done() : rebuild(own));
         }
 
-        /** It may lead to a sound file of another cluster, which would pass every check that a reader makes. */
-        private Done unlinkIfForeign(FileRef file) {
+        /** It removes an unvouched link, which may lead to a sound file of another cluster that passes every check of a reader. */
+        private boolean isGone(FileRef file) {
             if (folder.disk().isUnvouched(folder.pathOf(file.name()))) {
                 store.delete(file.name());
             }
-            return Done.DONE;
+            return !folder.disk().exists(folder.pathOf(file.name()));
+        }
+
+        /** None if a suspect isn't found: it will be deleted, so every part must show that it doesn't name it. */
+        private Set<FileRef> oldPartsWithout(List<String> doubted, List<FileRef> listed) {
+            Set<FileRef> old = new HashSet<>(oldParts(listed));
+            for (String name : doubted) {
+                NamedFile.find(store, listed, name).ifPresentOrElse(named -> old.remove(named.listed()), old::clear);
+            }
+            return old;
         }
 
         private CompletableFuture<Done> rebuild(StoredCheckpoint own) {

@@ -62,6 +62,12 @@ final class ReplicaScrub {
     /** Further ones are met again by the next pass. */
     private static final int MAX_UNREPAIRED = 1000;
 
+    /** With up to this many files in the checkpoint, a pass over small ones ends in seconds, and then rests. */
+    private static final int FEW_FILES = 1000;
+
+    /** With more, each read counts as what a disk reads in the time of a seek. Else small files keep it and a core busy for ever. */
+    private static final int SEEK_BYTES = 1 << 20;
+
     private final NodeLoop loop;
     private final ShardFolder folder;
     private final FileStore store;
@@ -81,7 +87,8 @@ final class ReplicaScrub {
         this.folder = folder;
         this.store = store;
         this.subject = subject;
-        pace = pacer.until(subject::hasEnded);
+        Pacer.Pace shared = pacer.until(subject::hasEnded);
+        pace = bytes -> shared.apply(folder.listedFiles().size() > FEW_FILES ? Math.max(bytes, SEEK_BYTES) : bytes);
         logDueMs = loop.elapsedMs();
     }
 

@@ -20,6 +20,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -91,13 +92,16 @@ public final class LocalDisk implements Disk {
 
     @Override
     public void checksum(String path, long offset, int length, CRC32C crc) throws IOException {
+        int unitBytes = blockBytes();
         reading(path, file -> {
             ByteBuffer piece = takeBuffer();
             // A link leads to a cold folder, which may be on a file system that has no direct I/O.
             try (FileChannel channel =
                     Files.isSymbolicLink(file) ? FileChannel.open(file) : DirectFile.openToRead(file)) {
                 for (int done = 0; done < length; done += piece.limit()) {
-                    int read = someOf(file, channel.read(piece.clear(), offset + done));
+                    // A direct read pins every page that it is offered, which costs more than a small file's bytes.
+                    piece.clear().limit(Math.min(piece.capacity(), Math.ceilDiv(length - done, unitBytes) * unitBytes));
+                    int read = someOf(file, channel.read(piece, offset + done));
                     crc.update(piece.flip().limit(Math.min(read, length - done)));
                     if (done + read < length && offset + done + read == channel.size()) {
                         throw tooShort(file);
@@ -209,8 +213,12 @@ public final class LocalDisk implements Disk {
 
     @Override
     public long sizeBytes(String path) {
-        Path file = resolve(path);
-        return Files.isRegularFile(file) ? file.toFile().length() : -1;
+        try {
+            BasicFileAttributes file = Files.readAttributes(resolve(path), BasicFileAttributes.class);
+            return file.isRegularFile() ? file.size() : -1;
+        } catch (IOException _) {
+            return -1;
+        }
     }
 
     @Override

@@ -145,6 +145,32 @@ class DiskFaultTest {
         }
     }
 
+    /** The missing old file shows whether anyone has looked. The scrubber is too slow to. */
+    @Test
+    void aDamagedRecentFileIsRepairedWithoutALookAtTheOldOnes() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
+            Node node = cluster.node(2);
+            cluster.add(140 * NumberList.NUMBERS_PER_FILE, 0);
+            await().until(() ->
+                    cluster.nodes.stream().allMatch(each -> Files.exists(each.shardFile("files/numbers-139"))));
+            node.stop();
+            Path foundByAStart = node.shardFile("files/numbers-100");
+            Path foundByAReader = node.shardFile("files/numbers-0");
+            Files.delete(node.shardFile("files/numbers-1"));
+            Files.write(foundByAStart, new byte[1]);
+            flipBit(foundByAReader, 5);
+            node.settings.put("scrub.rate", "1k");
+
+            node.start();
+            await().until(node::serves);
+            assertThat(foundByAStart).hasSameBinaryContentAs(cluster.node(1).shardFile("files/numbers-100"));
+            assertThatThrownBy(() -> node.read(false)).hasMessageContaining("damaged");
+            await().until(() -> Files.mismatch(foundByAReader, cluster.node(1).shardFile("files/numbers-0")) < 0);
+
+            assertThat(node.shardFile("files/numbers-1")).doesNotExist();
+        }
+    }
+
     @Test
     void aDamagedCheckpointOrVoteIsNoticedAtStart() throws IOException {
         try (TestCluster cluster = TestCluster.started(root, 3, 3)) {

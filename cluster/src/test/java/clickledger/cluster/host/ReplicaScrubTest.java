@@ -94,6 +94,18 @@ class ReplicaScrubTest {
     }
 
     @Test
+    void amongThousandsOfSmallFilesEachCountsAsASeek() throws IOException {
+        listed.addAll(archive);
+        saveCheckpoint();
+        start();
+
+        loop.runFor(DAY_MS);
+
+        long seeks = RATE * DAY_MS / 1000 >> 20;
+        assertThat(checkedAtMs.values().stream().mapToLong(List::size).sum()).isBetween(seeks / 2, seeks + 5);
+    }
+
+    @Test
     void theLogAndTheNewestFilesAreCheckedDailyWhileTheWholePassTakesLonger() {
         start();
         loop.runFor(7 * DAY_MS);

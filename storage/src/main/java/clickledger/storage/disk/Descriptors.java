@@ -13,8 +13,8 @@ public final class Descriptors {
 
     public static final long FOR_CLIENTS = LIMIT / 2;
 
-    /** A node holds eleven replicas with five copies of each shard. */
-    static final long FOR_A_REPLICAS_FILES = Math.min(1024, LIMIT / 32);
+    /** Each takes some hundred bytes of heap. */
+    static final long FOR_CACHED_FILES = Math.min(16_384, LIMIT / 3);
 
     private Descriptors() {}
 }

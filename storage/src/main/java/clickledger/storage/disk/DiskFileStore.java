@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A folder of immutable files, of which a bounded number are open at a time. */
+/** A folder of immutable files, of which a bounded number are open at a time in the whole process. */
 public final class DiskFileStore implements FileStore, AutoCloseable {
     private static final String DRAFT_SUFFIX = ".draft";
     /** The names that {@link #draftOf} gives, and no others, since the folder may hold somebody's files. */
@@ -39,8 +39,18 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     /** An open file that has moved to a {@link ColdFolder} still takes up its old space. */
     private static final Duration IDLE_FILE_CLOSES = Duration.ofMinutes(5);
 
+    /** Shared by all folders, since one page of a ledger's years reads thousands of files while most folders need few. */
+    private static final LoadingCache<OpenFile, FileChannel> OPEN = Caffeine.newBuilder()
+            .maximumSize(Descriptors.FOR_CACHED_FILES)
+            .expireAfterAccess(IDLE_FILE_CLOSES)
+            .scheduler(Scheduler.systemScheduler())
+            .executor(Runnable::run)
+            .<OpenFile, FileChannel>removalListener((_, channel, _) -> closeChannel(channel))
+            .build(file -> file.store().openChannel(file.name()));
+
+    private record OpenFile(DiskFileStore store, String name) {}
+
     private final Path directory;
-    private final LoadingCache<String, FileChannel> open;
 
     private final Path drafts;
 
@@ -57,13 +67,6 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     public DiskFileStore(Path directory, Path drafts) {
         this.directory = directory;
         this.drafts = drafts;
-        open = Caffeine.newBuilder()
-                .maximumSize(Descriptors.FOR_A_REPLICAS_FILES)
-                .expireAfterAccess(IDLE_FILE_CLOSES)
-                .scheduler(Scheduler.systemScheduler())
-                .executor(Runnable::run)
-                .<String, FileChannel>removalListener((_, channel, _) -> closeChannel(channel))
-                .build(this::openChannel);
         try {
             Durable.createDirectories(directory);
             Durable.createDirectories(drafts);
@@ -103,8 +106,9 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     @Override
     public void read(String name, long position, byte[] into, int offset, int length) {
+        OpenFile file = new OpenFile(this, name);
         for (int done = 0; done < length; ) {
-            FileChannel channel = open.get(name);
+            FileChannel channel = OPEN.get(file);
             try {
                 ByteBuffer piece = ByteBuffer.wrap(into, offset + done, Math.min(length - done, MAX_READ_BYTES));
                 int read = channel.read(piece, position + done);
@@ -115,7 +119,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
             } catch (ClosedByInterruptException e) {
                 throw new UncheckedIOException(e);
             } catch (ClosedChannelException _) {
-                open.asMap().remove(name, channel);
+                OPEN.asMap().remove(file, channel);
             } catch (IOException e) {
                 throw new DamagedFileException(name, e.toString());
             }
@@ -124,7 +128,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     /** Makes the next read open the file anew, so that it notices one that was removed or replaced from outside. */
     public void forget(String name) {
-        open.invalidate(name);
+        OPEN.invalidate(new OpenFile(this, name));
     }
 
     @Override
@@ -173,7 +177,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     @Override
     public void close() {
-        open.invalidateAll();
+        OPEN.asMap().keySet().removeIf(file -> file.store().equals(this));
     }
 
     static Path draftOf(Path file) {

@@ -8,10 +8,12 @@ import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Statement;
+import java.math.BigInteger;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement as one file of three tables, in the row format of runs. A line has its service period in the place of the
@@ -47,6 +49,16 @@ final class PackedStatement implements Statement {
                     total.amounts(),
                     priorTotals.row().costMicros());
         });
+    }
+
+    @Override
+    public @Nullable Account accountBefore(long advertiserId, BigInteger nextPriorMicros) {
+        RowCursor totals = file.table(TOTALS);
+        if (!totals.seek(advertiserId, 0, 0, 0) || totals.row().advertiserId != advertiserId) {
+            return null;
+        }
+        Amounts total = totals.row().amounts();
+        return new Account(advertiserId, totals.row().publish, total, nextPriorMicros.subtract(total.costMicros()));
     }
 
     @Override

@@ -11,7 +11,9 @@ import clickledger.core.replica.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +71,34 @@ class DiskFileStoreTest {
             write(store, new byte[1]);
             Files.delete(directory.resolve("file"));
             assertThatThrownBy(() -> store.read("file", 0, new byte[1], 0, 1)).isInstanceOf(DamagedFileException.class);
+        }
+    }
+
+    /** A file that is gone from its folder can be read only while it is open. */
+    @Test
+    void oneFolderMayKeepMostOfTheOpenFilesAndClosesOnlyItsOwn() throws IOException {
+        List<String> names = LongStream.range(0, Math.min(2000, Descriptors.FOR_CACHED_FILES / 2))
+                .mapToObj(number -> "run-" + number)
+                .toList();
+        byte[] read = new byte[1];
+        try (DiskFileStore store = new DiskFileStore(directory)) {
+            for (String name : names) {
+                Path file = Files.write(directory.resolve(name), new byte[] {1});
+                store.read(name, 0, read, 0, 1);
+                Files.delete(file);
+            }
+            DiskFileStore other = new DiskFileStore(directory.resolve("other"));
+            Path namesake = Files.write(other.directory().resolve("run-0"), new byte[] {2});
+            other.read("run-0", 0, read, 0, 1);
+            assertThat(read).containsExactly(2);
+            Files.delete(namesake);
+            other.close();
+
+            assertThatThrownBy(() -> other.read("run-0", 0, read, 0, 1)).isInstanceOf(DamagedFileException.class);
+            for (String name : names) {
+                store.read(name, 0, read, 0, 1);
+                assertThat(read).containsExactly(1);
+            }
         }
     }
 

@@ -30,6 +30,7 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -391,6 +392,19 @@ class LedgerReplicaTest {
         shard.files().delete("publishes-33-40.run");
 
         assertThat(counts().windows()).hasSize(10);
+    }
+
+    @Test
+    void aPublishFreesTheKeptAnswersThoughNobodyReadsAgain() {
+        send(NOON_MS + 1, CLICK);
+        WeakReference<?> answer = new WeakReference<>(shard.await(shard.replica()
+                .handle(new CountReads.ReadCounts(17, null, TimeRange.ALL, CountReads.Step.DAY, null, Page.first(1)))));
+
+        send(NOON_MS + 2, CLICK);
+        shard.loop().run(0);
+        System.gc();
+
+        assertThat(answer.get()).isNull();
     }
 
     @Test

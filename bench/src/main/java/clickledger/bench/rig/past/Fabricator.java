@@ -1,6 +1,5 @@
 package clickledger.bench.rig.past;
 
-import java.util.function.Function;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.ColdProgress;
@@ -15,13 +14,13 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.ColdFolder;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -116,5 +115,4 @@ public final class Fabricator {
     private Path coldFolder(ShardId shard) throws IOException {
         return Files.createDirectories(config.coldDir().resolve(shard.toString()));
     }
-
 }

@@ -60,10 +60,7 @@ final class StandIns {
     /** Makes the first days' files in a cold folder or a backup. */
     void linkCopies(int days, Function<FileRef, Path> pathOf) throws IOException {
         for (int day = 0; day < Math.min(days, past.firstRealDay()); day++) {
-            link(
-                    day,
-                    pathOf,
-                    (path, _, content) -> Files.write(path, content));
+            link(day, pathOf, (path, _, content) -> Files.write(path, content));
         }
     }
 

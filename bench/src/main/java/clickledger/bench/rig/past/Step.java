@@ -15,7 +15,8 @@ public interface Step {
     static void runSideBySide(List<Step> steps) {
         try (ExecutorService pool = Executors.newFixedThreadPool(
                 steps.size(), Thread.ofPlatform().name("folder-", 0).factory())) {
-            CompletableFuture.allOf(steps.stream().map(step -> start(step, pool)).toArray(CompletableFuture<?>[]::new))
+            CompletableFuture.allOf(
+                            steps.stream().map(step -> start(step, pool)).toArray(CompletableFuture<?>[]::new))
                     .join();
         }
     }

@@ -10,13 +10,19 @@ import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.Selection;
 import clickledger.core.ledger.store.Sum;
 import clickledger.core.model.BillingCalendar;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
+import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** Counts by minute, hour or day. It reads the range a piece at a time, and stops once the page is full. */
+/**
+ * Counts by minute, hour or day. It reads the range a piece at a time, and stops once the page is full. A piece
+ * of many runs is left to the caller as {@link #shares}, to run side by side. Otherwise it is for one thread at a time.
+ */
 public final class CountsQuery {
     private static final LedgerCursors CURSORS = new LedgerCursors("counts", 1);
     private static final long HOUR_MS = Row.HOUR_MINUTES * Row.MINUTE_MS;
@@ -24,6 +30,26 @@ public final class CountsQuery {
 
     /** Pieces double up to this, so that a sparse advertiser's years are few of them. */
     private static final int MAX_PIECE_MINUTES = 32 * DAY_MINUTES;
+
+    /** Fewer are summed sooner than other threads could take them over. */
+    private static final int MAX_UNSHARED_RUNS = 128;
+
+    /** As many reads as one caller may run at a time. */
+    private static final int SHARES = 4;
+
+    private final View view;
+    private final BillingCalendar calendar;
+    private final Step step;
+    private final int limit;
+    private final View.Moment moment;
+    private final Selection selection;
+    private final List<Run> runs;
+    private final int endMinute;
+    private final SortedMap<Long, Bar> found = new TreeMap<>();
+    private int fromMinute;
+    private int pieceMinutes = DAY_MINUTES;
+    private List<Share> shares = List.of();
+    private @Nullable Counts page;
 
     private static final class Bar {
         final long startMs;
@@ -35,82 +61,131 @@ public final class CountsQuery {
         }
     }
 
-    private CountsQuery() {}
-
-    public static Counts read(View view, BillingCalendar calendar, ReadCounts request) {
+    public CountsQuery(View view, BillingCalendar calendar, ReadCounts request) {
+        this.view = view;
+        this.calendar = calendar;
         int resumeMinute = (int) CURSORS.decode(request.page())[0];
-        int limit = request.page().limit();
-        View.Moment moment = view.moment(request.asOfMs());
-        Selection selection = Selection.of(request.advertiserId(), request.adId(), request.range(), moment.publish())
+        step = request.step();
+        limit = request.page().limit();
+        moment = view.moment(request.asOfMs());
+        selection = Selection.of(request.advertiserId(), request.adId(), request.range(), moment.publish())
                 .from(resumeMinute);
-        List<Run> runs = view.runs(selection::mayBeIn);
-        int from = Math.max(
+        runs = view.runs(selection::mayBeIn);
+        fromMinute = Math.max(
                 selection.fromMinute(),
                 runs.stream().mapToInt(run -> run.summary().firstMinute()).min().orElse(0));
-        int end = Math.min(
+        endMinute = Math.min(
                 selection.endMinute(),
                 runs.stream()
                         .mapToInt(run -> run.summary().lastMinute() + 1)
                         .max()
                         .orElse(0));
-
-        Bars found = new Bars(minute -> stepStartMs(calendar, request.step(), minute));
-        for (int minutes = DAY_MINUTES;
-                from < end && found.byStart.size() <= limit;
-                minutes = Math.min(2 * minutes, MAX_PIECE_MINUTES)) {
-            int pieceEnd = Math.min(end, from + minutes);
-            Selection piece = selection.between(from, pieceEnd);
-            for (Run run : runs) {
-                if (piece.mayBeIn(run.summary())) {
-                    run.sum(piece, Run.Grouping.BY_MINUTE, found::add);
-                }
-            }
-            from = pieceEnd;
-        }
-        List<Bar> bars = List.copyOf(found.byStart.values());
-        return new Counts(
-                moment.watermarkMs(),
-                bars.stream().limit(limit).map(bar -> windowOf(view, bar)).toList(),
-                bars.size() > limit ? CURSORS.encode(bars.get(limit).firstMinute) : null);
     }
 
-    /** Sums rows into their steps as they come, since a step of a day has up to 1,440 of them in each run. */
-    private static final class Bars {
-        private final IntToLongFunction startMsOf;
-        private final SortedMap<Long, Bar> byStart = new TreeMap<>();
+    /** Reads on until it has the {@link #page}, or else new {@link #shares}. The earlier shares must have run. */
+    public CountsQuery advance() {
+        shares.forEach(this::take);
+        shares = List.of();
+        while (fromMinute < endMinute && found.size() <= limit) {
+            Selection piece = nextPiece();
+            List<Run> within =
+                    runs.stream().filter(run -> piece.mayBeIn(run.summary())).toList();
+            if (within.size() > MAX_UNSHARED_RUNS) {
+                shares = within.stream()
+                        .gather(Gatherers.windowFixed(Math.ceilDiv(within.size(), SHARES)))
+                        .map(some -> new Share(piece, some))
+                        .toList();
+                return this;
+            }
+            take(new Share(piece, within).call());
+        }
+        List<Bar> bars = List.copyOf(found.values());
+        page = new Counts(
+                moment.watermarkMs(),
+                bars.stream().limit(limit).map(this::windowOf).toList(),
+                bars.size() > limit ? CURSORS.encode(bars.get(limit).firstMinute) : null);
+        return this;
+    }
+
+    public List<Callable<?>> shares() {
+        return List.copyOf(shares);
+    }
+
+    public @Nullable Counts page() {
+        return page;
+    }
+
+    /** No piece is too short to fill the page, so a run is seldom sought twice. */
+    private Selection nextPiece() {
+        int stepMinutes = switch (step) {
+            case MINUTE -> 1;
+            case HOUR -> Row.HOUR_MINUTES;
+            case DAY -> DAY_MINUTES;
+        };
+        long minutes = Math.max(pieceMinutes, (limit + 1L - found.size()) * stepMinutes);
+        Selection piece = selection.between(fromMinute, (int) Math.min(endMinute, fromMinute + minutes));
+        fromMinute = piece.endMinute();
+        pieceMinutes = Math.min(2 * pieceMinutes, MAX_PIECE_MINUTES);
+        return piece;
+    }
+
+    private void take(Share summed) {
+        for (Bar part : summed.byStart.values()) {
+            Bar bar = found.putIfAbsent(part.startMs, part);
+            if (bar != null) {
+                bar.sum.add(part.sum);
+                bar.firstMinute = Math.min(bar.firstMinute, part.firstMinute);
+            }
+        }
+    }
+
+    /** Sums some runs' rows into their steps as they come, since a step of a day has up to 1,440 of them in each run. */
+    private final class Share implements Callable<Share> {
+        private final Selection piece;
+        private final List<Run> own;
+        private final Map<Long, Bar> byStart = new HashMap<>();
         private @Nullable Bar latest;
 
         /** The minutes that are known to belong to {@link #latest}. */
-        private int fromMinute;
+        private int latestFrom;
 
-        private int endMinute;
+        private int latestEnd;
 
-        Bars(IntToLongFunction startMsOf) {
-            this.startMsOf = startMsOf;
+        Share(Selection piece, List<Run> own) {
+            this.piece = piece;
+            this.own = own;
         }
 
-        void add(Row row) {
+        @Override
+        public Share call() {
+            own.forEach(run -> run.sum(piece, Run.Grouping.BY_MINUTE, this::add));
+            return this;
+        }
+
+        private void add(Row row) {
             Bar bar = latest;
-            if (bar == null || row.minute < fromMinute || row.minute >= endMinute) {
-                long startMs = startMsOf.applyAsLong(row.minute);
-                bar = byStart.computeIfAbsent(startMs, Bar::new);
+            if (bar == null || row.minute < latestFrom || row.minute >= latestEnd) {
+                long startMs = stepStartMs(row.minute);
+                if (bar == null || bar.startMs != startMs) {
+                    bar = byStart.computeIfAbsent(startMs, Bar::new);
+                }
                 latest = bar;
                 int hourEnd = (row.hour + 1) * Row.HOUR_MINUTES;
-                fromMinute = row.minute;
-                endMinute = startMsOf.applyAsLong(hourEnd - 1) == startMs ? hourEnd : row.minute + 1;
+                latestFrom = row.minute;
+                latestEnd = stepStartMs(hourEnd - 1) == startMs ? hourEnd : row.minute + 1;
                 bar.firstMinute = Math.min(bar.firstMinute, row.minute);
             }
             bar.sum.add(row);
         }
     }
 
-    private static Window windowOf(View view, Bar bar) {
+    private Window windowOf(Bar bar) {
         Sum sum = bar.sum;
         long watermarkMs = view.runOf(sum.publish).watermarkMs(sum.publish);
         return new Window(bar.startMs, sum.amounts(), sum.entries, watermarkMs, sum.reason != Reason.ON_TIME.code());
     }
 
-    private static long stepStartMs(BillingCalendar calendar, Step step, int minute) {
+    private long stepStartMs(int minute) {
         long timeMs = minute * Row.MINUTE_MS;
         return switch (step) {
             case MINUTE -> timeMs;

@@ -84,9 +84,12 @@ public record InvoiceQueries(Statement statement, int currencyDigits) {
     public static Invoices ofAdvertiser(
             List<Statement> newestFirst, int currencyDigits, InvoiceReads.ListInvoicesOf request) {
         List<Invoice> invoices = new ArrayList<>();
+        Account account = null;
         for (int age = 0; age < newestFirst.size() && invoices.size() < request.limit(); age++) {
             InvoiceQueries period = new InvoiceQueries(newestFirst.get(age), currencyDigits);
-            Account account = period.accountOf(request.advertiserId());
+            account = account == null
+                    ? period.accountOf(request.advertiserId())
+                    : period.statement().accountBefore(request.advertiserId(), account.priorMicros());
             if (account == null) {
                 // Accounts are carried forward for ever, so no earlier statement has one.
                 break;

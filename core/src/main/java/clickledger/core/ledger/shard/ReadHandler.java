@@ -22,6 +22,7 @@ import clickledger.core.replica.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Answers users' reads: after a read barrier, from an immutable view, off the loop and in their caller's turn. */
 final class ReadHandler {
@@ -41,6 +42,7 @@ final class ReadHandler {
         this.positions = positions;
         this.writer = writer;
         queries = new FairQueue(context.loop(), TURNS);
+        writer.runSet().onNewView(recent::forgetUnlessOf);
         rankings = new Rankings(context, writer.runSet(), queries, limits);
     }
 
@@ -98,15 +100,29 @@ final class ReadHandler {
     private CompletableFuture<CountReads.Counts> counts(String caller, CountReads.ReadCounts read) {
         BillingCalendar calendar = context.spec().calendar();
         return recent.of(
-                writer.runSet().view(),
                 new Query<>(caller, read),
-                () -> inTurn(caller, view -> CountsQuery.read(view, calendar, read)),
+                () -> writer.runSet().withView(view -> sum(caller, () -> new CountsQuery(view, calendar, read))),
                 counts -> counts.windows().size());
+    }
+
+    /** Each share takes a turn of its own, so a read of years takes no more threads from others than four reads do. */
+    private CompletableFuture<CountReads.Counts> sum(String caller, Supplier<CountsQuery> query) {
+        return queries.query(caller, () -> query.get().advance()).thenCompose(advanced -> {
+            CountReads.Counts page = advanced.page();
+            return page != null
+                    ? CompletableFuture.completedFuture(page)
+                    : CompletableFuture.completedFuture(advanced.shares())
+                            .thenComposeAsync(
+                                    shares -> CompletableFuture.allOf(shares.stream()
+                                            .map(share -> queries.query(caller, share))
+                                            .toArray(CompletableFuture<?>[]::new)),
+                                    context.loop())
+                            .thenComposeAsync(_ -> sum(caller, () -> advanced), context.loop());
+        });
     }
 
     private CompletableFuture<CountReads.TopAds> topAds(String caller, CountReads.ReadTopAds read) {
         return recent.of(
-                writer.runSet().view(),
                 new Query<>(caller, read),
                 () -> rankings.read(caller, read),
                 top -> top.isUnfinished() ? Integer.MAX_VALUE : top.ads().size());

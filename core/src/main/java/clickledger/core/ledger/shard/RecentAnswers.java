@@ -29,13 +29,16 @@ final class RecentAnswers {
         volatile @Nullable CompletableFuture<?> answer;
     }
 
-    @SuppressWarnings("unchecked") // A slot holds the answer to its own request.
-    <R> CompletableFuture<R> of(
-            View view, Request<R> request, Supplier<CompletableFuture<R>> read, ToIntFunction<R> rows) {
+    /** At once, since the answers take up to 25 MB and no further read may come. */
+    void forgetUnlessOf(View view) {
         if (!view.moment(null).equals(moment)) {
             moment = view.moment(null);
             slots.clear();
         }
+    }
+
+    @SuppressWarnings("unchecked") // A slot holds the answer to its own request.
+    <R> CompletableFuture<R> of(Request<R> request, Supplier<CompletableFuture<R>> read, ToIntFunction<R> rows) {
         Slot slot = slots.getOrDefault(request, new Slot());
         slots.putLast(request, slot);
         if (slots.size() > MAX_ANSWERS) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -30,6 +31,7 @@ final class RunSet {
     private final List<FileRef> replaced = new ArrayList<>();
     private final List<Lease> earlierLeases = new ArrayList<>();
     private Lease lease;
+    private Consumer<View> watcher = _ -> {};
 
     /** A run file that holds {@code flushes} flushes, from number {@code firstFlush} on. */
     record Saved(FileRef file, RunSummary summary, long firstFlush, long flushes) {}
@@ -73,6 +75,12 @@ final class RunSet {
         earlierLeases.add(lease);
         earlierLeases.removeIf(earlier -> earlier.readers().get() == 0);
         lease = newLease(watermarkMs);
+        watcher.accept(view());
+    }
+
+    /** The one watcher is told of each later view as it is shown. */
+    void onNewView(Consumer<View> newWatcher) {
+        watcher = newWatcher;
     }
 
     /** Writes the runs up to a publish as one file, and gives all files. One flush at a time, in order. */

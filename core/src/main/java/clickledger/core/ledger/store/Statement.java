@@ -5,6 +5,7 @@ import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.InvoiceReads.Line;
 import java.math.BigInteger;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** What one shard bills for one closed period, fixed at the close. Safe for any thread. */
 public interface Statement {
@@ -38,6 +39,10 @@ public interface Statement {
 
     /** The accounts from this advertiser on. */
     Iterator<Account> accounts(long advertiserId);
+
+    /** The account that the next statement carries on with this sum of earlier invoices, if it has one. It reads half as much. */
+    @Nullable
+    Account accountBefore(long advertiserId, BigInteger nextPriorMicros);
 
     /** The lines from this advertiser, ad and service period on. */
     Iterator<Line> lines(long advertiserId, long adId, int servicePeriod);
