@@ -163,11 +163,11 @@ final class Recovery {
                 member.restore(own.base());
             }
             List<FileRef> listed = own == null ? List.of() : own.files();
-            List<String> doubted = List.copyOf(suspects);
-            return loop.blocking(() -> oldPartsWithout(doubted, listed))
+            List<String> suspected = List.copyOf(suspects);
+            return loop.blocking(() -> oldPartsWithout(suspected, listed))
                     .thenCompose(unsuspected -> {
                         skipped = unsuspected;
-                        return repairFiles(own);
+                        return repairFiles(own, suspected);
                     })
                     .thenCompose(_ -> needsCopy(own == null ? -1 : own.index()))
                     .thenCompose(needed -> needed ? copyCheckpoint(1) : dropDamagedCheckpoint());
@@ -239,9 +239,9 @@ final class Recovery {
         }
 
         /** It reads only the suspect files through; checked reads and the scrubber find damage in the others. */
-        private CompletableFuture<?> repairFiles(@Nullable StoredCheckpoint own) {
+        private CompletableFuture<?> repairFiles(@Nullable StoredCheckpoint own, List<String> suspected) {
             present.clear();
-            Set<String> doubted = new HashSet<>(suspects);
+            Set<String> doubted = new HashSet<>(suspected);
             boolean readAll = !doubted.isEmpty() && loop.elapsedMs() < distrustedUntilMs;
             // Reading years through would keep the replica out for weeks.
             Predicate<FileRef> trusted = file -> !doubted.remove(file.name())

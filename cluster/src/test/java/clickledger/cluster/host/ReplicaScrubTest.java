@@ -101,7 +101,7 @@ class ReplicaScrubTest {
 
         loop.runFor(DAY_MS);
 
-        long seeks = RATE * DAY_MS / 1000 >> 20;
+        long seeks = RATE * DAY_MS / 1000 / (1 << 20);
         assertThat(checkedAtMs.values().stream().mapToLong(List::size).sum()).isBetween(seeks / 2, seeks + 5);
     }
 
