@@ -1,6 +1,6 @@
 package clickledger.core.clicks;
 
-import clickledger.core.clicks.salting.OpenBatch;
+import clickledger.core.clicks.salting.Batches;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.VoidChanges;
 import clickledger.core.ledger.DeltaRows;
@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
 /** Gives each change its window, kind and billing period at the shard's present stamp, and adds it to the batch. */
 final class Changes implements VoidChanges {
     private final BillingCalendar calendar;
-    private final OpenBatch batch;
+    private final Batches batches;
     private final Tally tally;
     private long stampMs;
 
@@ -22,9 +22,9 @@ final class Changes implements VoidChanges {
     private long periodEndMs;
     private long nextPeriodEndMs;
 
-    Changes(BillingCalendar calendar, OpenBatch batch, Tally tally, long stampMs) {
+    Changes(BillingCalendar calendar, Batches batches, Tally tally, long stampMs) {
         this.calendar = calendar;
-        this.batch = batch;
+        this.batches = batches;
         this.tally = tally;
         this.stampMs = stampMs;
         findBorders();
@@ -70,7 +70,7 @@ final class Changes implements VoidChanges {
 
     private void add(long advertiserId, long adId, long eventTimeMs, int kind, long costMicros) {
         int minute = (int) Math.floorDiv(eventTimeMs, ClickRules.WINDOW_MS);
-        batch.add(advertiserId, adId, minute, billingPeriod(eventTimeMs), kind, costMicros);
+        batches.add(advertiserId, adId, minute, billingPeriod(eventTimeMs), kind, costMicros);
     }
 
     private int billingPeriod(long eventTimeMs) {

@@ -5,6 +5,7 @@ import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.Outbox;
+import clickledger.core.clicks.salting.Batches;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
@@ -36,18 +37,21 @@ final class Checkpointer {
     private final Loop loop;
     private final IdIndex ids;
     private final VerdictStore verdicts;
+    private final Batches sums;
     private final Outbox outbox;
     private final Archive archive;
 
     private @Nullable Capture waiting;
     private CompletableFuture<?> idsWritten = CompletableFuture.completedFuture(Done.DONE);
     private boolean saving;
+    private long capturedBatches;
     private long lastTookMs;
 
-    Checkpointer(ReplicaContext context, IdIndex ids, VerdictStore verdicts, Outbox outbox, Archive archive) {
+    Checkpointer(ReplicaContext context, IdIndex ids, VerdictStore verdicts, Batches sums, Outbox outbox, Archive archive) {
         this.context = context;
         this.ids = ids;
         this.verdicts = verdicts;
+        this.sums = sums;
         this.outbox = outbox;
         this.archive = archive;
         loop = context.loop();
@@ -60,6 +64,9 @@ final class Checkpointer {
         CompletableFuture<IdCheckpoint> savedIds = idsWritten.thenCompose(_ -> loop.background(writeIds::get));
         idsWritten = savedIds;
         loop.orStop(savedIds);
+        // However slow the saves are, a follower then holds the changes of two segments at most.
+        sums.sumThrough(capturedBatches);
+        capturedBatches = machine.batches();
         waiting = new Capture(index, machine, savedIds, verdicts.freeze(), checks, archive.stateOnceHeld());
         saveNext();
     }
@@ -83,13 +90,16 @@ final class Checkpointer {
         }));
     }
 
-    /** The outbox goes last, because by then most of its batches have been delivered and need no file. */
+    /** The outbox goes last, because by then most of its batches have been delivered and need neither summing nor a file. */
     private CompletableFuture<?> save(Capture capture) {
         CompletableFuture<IdCheckpoint> savedIds = capture.ids();
         CompletableFuture<VerdictStore.Flushed> flushed =
                 verdicts.flush(capture.verdictGeneration(), capture.machine().stampMs());
         return CompletableFuture.allOf(savedIds, flushed, capture.archive())
-                .thenCompose(_ -> outbox.save(capture.machine().batches()))
+                .thenCompose(_ -> {
+                    sums.sumThrough(capture.machine().batches());
+                    return outbox.save(capture.machine().batches());
+                })
                 .thenCompose(savedOutbox -> commit(capture, savedIds.join(), flushed.join(), savedOutbox));
     }
 

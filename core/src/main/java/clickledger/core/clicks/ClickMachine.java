@@ -7,7 +7,8 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.salting.HeavyHitters;
-import clickledger.core.clicks.salting.OpenBatch;
+import clickledger.core.clicks.salting.Batches;
+import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.Rejudged;
@@ -43,11 +44,10 @@ final class ClickMachine implements ShardState {
     private final IdIndex ids;
 
     private final LogDigests digests;
-    private final Consumer<List<DeltaBatch>> onBatch;
     private final Consumer<RawSegment> onSegment;
 
     private final HeavyHitters heavyHitters;
-    private final OpenBatch batch;
+    private final Batches sums;
     private final Tally tally;
     private final Changes changes;
     private final Verdicts verdicts;
@@ -77,14 +77,12 @@ final class ClickMachine implements ShardState {
         this.ids = ids;
 
         this.digests = digests;
-        this.onBatch = onBatch;
         this.onSegment = onSegment;
 
         heavyHitters = new HeavyHitters(state.heavyHitters());
-        batch = new OpenBatch(
-                spec, heavyHitters, state.counters().salted(), state.counters().deltaRows());
+        sums = new Batches(spec, heavyHitters, onBatch);
         tally = new Tally(state.counters());
-        changes = new Changes(spec.calendar(), batch, tally, state.stampMs());
+        changes = new Changes(spec.calendar(), sums, tally, state.stampMs());
         verdicts = new Verdicts(verdictStore, changes);
         batches = state.batches();
         position = ids.nextPosition();
@@ -117,6 +115,7 @@ final class ClickMachine implements ShardState {
             segmentOpenedMs = stampMs();
         }
         boundaries = writes.boundaries();
+        tally.add(writes.summed());
         entryPosition = position;
         batchesEnded = 0;
         IdDecisions findings = writes.findings();
@@ -157,7 +156,17 @@ final class ClickMachine implements ShardState {
     }
 
     boolean batchIsFull() {
-        return batch.isFull();
+        return sums.isFull();
+    }
+
+    /** For the leader to log. */
+    RowCounts takeRowCounts() {
+        return sums.takeCounts();
+    }
+
+    /** Whoever needs a closed batch's rows asks for them here. */
+    Batches sums() {
+        return sums;
     }
 
     int ticksSinceCheckpoint() {
@@ -192,7 +201,7 @@ final class ClickMachine implements ShardState {
     }
 
     Counters counters() {
-        return tally.counters(batch);
+        return tally.counters();
     }
 
     List<HeavyHitters.HotAd> hotAds() {
@@ -255,7 +264,7 @@ final class ClickMachine implements ShardState {
         if (batchesEnded < ends.length && entryPosition + ends[batchesEnded] == position) {
             batchesEnded++;
             closeBatch();
-        } else if (boundaries.inferred() && batch.isFull()) {
+        } else if (boundaries.inferred() && sums.isFull()) {
             closeBatch();
         }
         position += count;
@@ -264,7 +273,10 @@ final class ClickMachine implements ShardState {
 
     private void closeBatch() {
         batchStartPosition = position;
-        onBatch.accept(batch.close(++batches, stampMs(), position));
+        sums.close(++batches, stampMs(), position);
+        if (boundaries.inferred()) {
+            tally.add(sums.takeCounts());
+        }
     }
 
     private void rollSegment() {

@@ -120,6 +120,7 @@ public final class ClickShard implements Replica {
 
     @Override
     public void leadershipChanged(boolean leading) {
+        state.machine.sums().lead(leading);
         leader.lead(leading);
         state.outbox.lead(leading);
         state.archive.leadershipChanged(leading);

@@ -36,7 +36,7 @@ public record ClickShardStatus(
      *
      * @param late clicks that were late
      * @param salted clicks that travelled inside a partial count
-     * @param deltaRows rows sent to ledger shards
+     * @param deltaRows rows sent to ledger shards. Leaders log these two, and a change of leader can miscount a batch
      */
     public record Counters(
             long attempts,

@@ -50,7 +50,7 @@ final class ClickState {
                 outbox::add,
                 rolled -> archive.rolled(rolled.info()));
         planner = new BoundaryPlanner(context, machine, ids, verdicts);
-        checkpointer = new Checkpointer(context, ids, verdicts, outbox, archive);
+        checkpointer = new Checkpointer(context, ids, verdicts, machine.sums(), outbox, archive);
         checks = new DecisionChecks(context, new Checked(), saved.checks());
     }
 
@@ -63,6 +63,7 @@ final class ClickState {
         return switch (entry) {
             case ClickEntry rows -> {
                 outbox.markDelivered(rows.writes().delivered());
+                machine.sums().dropThrough(outbox.loggedAsDelivered());
                 Writes.Outcome outcome = machine.apply(rows.writes(), rows::attempts);
                 if (machine.checkpointIsDue()) {
                     checkpoint();

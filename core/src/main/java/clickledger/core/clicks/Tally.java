@@ -1,7 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.ClickShardStatus.Counters;
-import clickledger.core.clicks.salting.OpenBatch;
+import clickledger.core.clicks.salting.RowCounts;
 
 /** The running form of a shard's {@link Counters}. Operators read them, and no rule does. */
 final class Tally {
@@ -12,6 +12,8 @@ final class Tally {
     long verdicts;
     long voided;
     long reinstated;
+    private long salted;
+    private long deltaRows;
 
     Tally(Counters from) {
         clicks = from.clicks();
@@ -21,9 +23,16 @@ final class Tally {
         verdicts = from.verdicts();
         voided = from.voided();
         reinstated = from.reinstated();
+        salted = from.salted();
+        deltaRows = from.deltaRows();
     }
 
-    Counters counters(OpenBatch batch) {
+    void add(RowCounts summed) {
+        salted += summed.saltedChanges();
+        deltaRows += summed.rows();
+    }
+
+    Counters counters() {
         return new Counters(
                 clicks + duplicates + invalid,
                 clicks,
@@ -33,7 +42,7 @@ final class Tally {
                 verdicts,
                 voided,
                 reinstated,
-                batch.saltedChanges(),
-                batch.rows());
+                salted,
+                deltaRows);
     }
 }

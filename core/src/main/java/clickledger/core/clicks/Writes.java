@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.model.Verdict;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  * @param tick whether the entry closes a batch
  * @param delivered each ledger shard's last committed batch, as far as the leader knows; empty without a tick
  * @param digest of the entry's attempts
+ * @param summed by the leader since it last logged this, for the counters of replicas that don't sum
  */
 record Writes(
         Boundaries boundaries,
@@ -23,7 +25,8 @@ record Writes(
         boolean tick,
         List<VerdictGroup> verdicts,
         long[] delivered,
-        IdDecisions findings) {
+        IdDecisions findings,
+        RowCounts summed) {
 
     /**
      * One request's verdicts, with the clicks that the leader looked up for them. That search can be long, so it is made

@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.Repeats;
+import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
@@ -49,6 +50,11 @@ final class WritesCodec {
         write(out, findings.repeats().previous());
         write(out, findings.repeats().outlived());
         write(out, findings.clicks(), verdictsOf(writes.verdicts()));
+        // Last and optional, since the entries of 0.2.0 end here.
+        if (!writes.summed().isNone()) {
+            out.writeUnsigned(writes.summed().saltedChanges());
+            out.writeUnsigned(writes.summed().rows());
+        }
         return out.toArray();
     }
 
@@ -69,7 +75,8 @@ final class WritesCodec {
                 in.readSigned(),
                 new Repeats(readInts(in), readInts(in), readInts(in)),
                 readFound(in, verdictsOf(groups)));
-        return new Writes(boundaries, digest, stampMs, tick, groups, delivered, findings);
+        RowCounts summed = in.hasMore() ? new RowCounts(in.readUnsigned(), in.readUnsigned()) : RowCounts.NONE;
+        return new Writes(boundaries, digest, stampMs, tick, groups, delivered, findings, summed);
     }
 
     private static void write(ByteWriter out, int[] values) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.Repeats;
+import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FormatVersion;
@@ -45,6 +46,16 @@ class ClickEntryTest {
     }
 
     @Test
+    void countsOfRowsComeBack() {
+        Writes plain = writes(Boundaries.NONE, new EntryDigest(1, 2));
+        RowCounts counts = new RowCounts(0, 300);
+        Writes writes = new Writes(plain.boundaries(), plain.digest(), 1, true, plain.verdicts(), new long[0], plain.findings(), counts);
+        attempts.writeByte(7);
+
+        assertThat(((ClickEntry) ClickEntry.decode(ClickEntry.encode(writes, attempts))).writes().summed()).isEqualTo(counts);
+    }
+
+    @Test
     void writesOf020GainADigestAndAreMarked() {
         Attempt attempt = new Attempt("c1", 17, 4211, 900, 250_000, "pub-88");
         byte[] rows = AttemptRows.pack(List.of(attempt));
@@ -82,6 +93,6 @@ class ClickEntryTest {
         Writes.VerdictGroup group = new Writes.VerdictGroup(List.of(retraction, verdict), 990, found);
         Repeats repeats = new Repeats(new int[] {0, 300}, new int[] {-2, 70_000}, new int[] {9});
         IdDecisions findings = new IdDecisions(81, 7, 1001, repeats, found);
-        return new Writes(boundaries, digest, 1000, true, List.of(group), new long[] {3, 4}, findings);
+        return new Writes(boundaries, digest, 1000, true, List.of(group), new long[] {3, 4}, findings, RowCounts.NONE);
     }
 }

@@ -50,8 +50,11 @@ final class Lane {
     }
 
     void add(DeltaBatch batch) {
-        recent.add(batch);
-        bytes += bytesOf(batch);
+        // A follower may sum a batch late, for another lane's sake.
+        if (batch.number() > delivered) {
+            recent.add(batch);
+            bytes += bytesOf(batch);
+        }
     }
 
     /** Forgets the batches up to a number that the log says the ledger shard has. */

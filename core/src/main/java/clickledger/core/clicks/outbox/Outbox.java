@@ -54,7 +54,7 @@ public final class Outbox {
         }
     }
 
-    /** Takes a closed batch: one part for each ledger shard. */
+    /** Takes a closed batch: one part for each ledger shard. Batches that are {@link #loggedAsDelivered} may be left out. */
     public void add(List<DeltaBatch> parts) {
         DeltaBatch any = parts.getFirst();
         boolean awaited = DeliverBatches.isAwaited(context.spec(), throughMs, any.throughMs());
@@ -96,6 +96,15 @@ public final class Outbox {
         for (int i = 0; i < numbers.length; i++) {
             lanes.get(i).markDelivered(numbers[i]);
         }
+    }
+
+    /** The last batch that the log says every ledger shard has. */
+    public long loggedAsDelivered() {
+        long number = Long.MAX_VALUE;
+        for (Lane lane : lanes) {
+            number = Math.min(number, lane.delivered());
+        }
+        return number;
     }
 
     public long bytes() {

@@ -17,32 +17,23 @@ import java.util.List;
  * <p>Release 0.2.0 ended a batch wherever {@link #isFull} said so, and logged nothing of it. While its logs are migrated,
  * that must give the answers that it gave then.
  */
-public final class OpenBatch {
+final class OpenBatch {
     /** The rest of a part's limit is for the partial counts, which join it at the close. */
     private static final int FULL_PART_BYTES = DeltaBatch.MAX_ROW_BYTES / 3;
 
     private static final int SLOT_BITS = 12;
 
-    /** The sketch only tells operators the hot ads, and this many changes of each batch are enough for that. */
-    private static final int SAMPLED_CHANGES = 4096;
-
     private final ClusterSpec.Salting salting;
-    private final HeavyHitters heavyHitters;
     private final PartialCounts partials = new PartialCounts();
     private final ByteWriter[] parts;
 
     private final RecentSums recent;
 
-    private int changes;
     private boolean full;
     private long saltedChanges;
     private long rows;
 
-    /** The two totals go on from a checkpoint's. */
-    public OpenBatch(ClusterSpec spec, HeavyHitters heavyHitters, long saltedChanges, long rows) {
-        this.heavyHitters = heavyHitters;
-        this.saltedChanges = saltedChanges;
-        this.rows = rows;
+    OpenBatch(ClusterSpec spec) {
         salting = spec.salting();
         // Small segments, as in tests and simulations, get as few slots, so that sums are displaced there too.
         int segmentBits = Integer.SIZE - Integer.numberOfLeadingZeros(spec.segmentRows());
@@ -54,10 +45,7 @@ public final class OpenBatch {
     }
 
     /** Adds one change. {@code kind} is one of {@link DeltaRows}'s. */
-    public void add(long advertiserId, long adId, int minute, int billingPeriod, int kind, long costMicros) {
-        if (changes++ < SAMPLED_CHANGES) {
-            heavyHitters.vote(advertiserId, adId);
-        }
+    void add(long advertiserId, long adId, int minute, int billingPeriod, int kind, long costMicros) {
         if (salting == ClusterSpec.Salting.HOT) {
             recent.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
         } else if (salting == ClusterSpec.Salting.ALL) {
@@ -69,12 +57,12 @@ public final class OpenBatch {
     }
 
     /** Whether to close the batch now. A few thousand more changes would still fit. */
-    public boolean isFull() {
+    boolean isFull() {
         return full || partials.isFull() || recent.isFull();
     }
 
     /** Gives the parts, in the order of the ledger shards, and starts the next batch. */
-    public List<DeltaBatch> close(long number, long throughMs, long endPosition) {
+    List<DeltaBatch> close(long number, long throughMs, long endPosition) {
         recent.drain();
         partials.drainTo(this::append);
         List<DeltaBatch> closed = new ArrayList<>(parts.length);
@@ -83,16 +71,15 @@ public final class OpenBatch {
             part.truncate(0);
         }
         full = false;
-        changes = 0;
         return closed;
     }
 
-    public long saltedChanges() {
-        return saltedChanges;
-    }
-
-    public long rows() {
-        return rows;
+    /** Since the last call. */
+    RowCounts takeCounts() {
+        RowCounts counts = new RowCounts(saltedChanges, rows);
+        saltedChanges = 0;
+        rows = 0;
+        return counts;
     }
 
     private void appendRecent(long advertiserId, long adId, long slice, long count, long costMicros) {

@@ -7,7 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.time.ZoneOffset;
 import java.util.SplittableRandom;
 
-/** Times one shard's batches on one thread: {@code OpenBatchBenchmark SALTING VIRAL_SHARE zipf|flat CHANGES_A_BATCH}. */
+/** Times one shard's batches on one thread: {@code OpenBatchBenchmark SALTING VIRAL_SHARE zipf|flat CHANGES_A_BATCH leader|follower}. */
 public final class OpenBatchBenchmark {
     private static final int PERIOD = 20_823;
     private static final int CHANGES = 1 << 22;
@@ -38,7 +38,8 @@ public final class OpenBatchBenchmark {
         ClusterSpec spec = new ClusterSpec(
                 "b", 0, true, calendar, "USD", 2, 3, 3, ClusterSpec.Salting.valueOf(args[0]), 1, 1_000_000);
         HeavyHitters sketch = new HeavyHitters(HeavyHitters.State.empty());
-        OpenBatch batch = new OpenBatch(spec, sketch, 0, 0);
+        Batches batch = new Batches(spec, sketch, _ -> {});
+        batch.lead(args[4].equals("leader"));
         long bestNs = Long.MAX_VALUE;
         int passes = 12;
         for (int pass = 0; pass < passes; pass++) {
@@ -47,6 +48,7 @@ public final class OpenBatchBenchmark {
             for (int first = 0; first < CHANGES; first += changesABatch) {
                 fill(batch, ads, lateMinutes, first, Math.min(CHANGES, first + changesABatch));
                 batch.close(1, 0, 0);
+                batch.dropThrough(1);
                 sketch.decay();
             }
             bestNs = Math.min(
@@ -54,7 +56,7 @@ public final class OpenBatchBenchmark {
         }
         System.out.printf(
                 "%.1f ns and %.3f rows a change%n",
-                (double) bestNs / CHANGES, (double) batch.rows() / passes / CHANGES);
+                (double) bestNs / CHANGES, (double) batch.takeCounts().rows() / passes / CHANGES);
     }
 
     private static void evictCaches() {
@@ -65,7 +67,7 @@ public final class OpenBatchBenchmark {
         evictingNs += System.nanoTime() - startNs;
     }
 
-    private static void fill(OpenBatch batch, int[] ads, int[] lateMinutes, int first, int end) {
+    private static void fill(Batches batch, int[] ads, int[] lateMinutes, int first, int end) {
         for (int i = first; i < end; i++) {
             if (i % ENTRY_CHANGES == 0) {
                 evictCaches();

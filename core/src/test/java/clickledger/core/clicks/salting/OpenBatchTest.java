@@ -46,13 +46,12 @@ class OpenBatchTest {
                 added.merge(slice, packed(1, costMicros), BigInteger::add);
             }
             receive(batch.close(tick, 0, 0));
-            sketch.decay();
         }
         assertThat(received).isEqualTo(added);
         switch (salting) {
-            case NONE -> assertThat(batch.rows()).isEqualTo(180_000);
-            case HOT -> assertThat(batch.saltedChanges()).isBetween(66_000L, 74_000L);
-            case ALL -> assertThat(batch.saltedChanges()).isEqualTo(180_000);
+            case NONE -> assertThat(batch.takeCounts().rows()).isEqualTo(180_000);
+            case HOT -> assertThat(batch.takeCounts().saltedChanges()).isBetween(66_000L, 74_000L);
+            case ALL -> assertThat(batch.takeCounts().saltedChanges()).isEqualTo(180_000);
         }
     }
 
@@ -125,7 +124,7 @@ class OpenBatchTest {
     private OpenBatch batch(Salting salting) {
         BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, 0, 0);
         return new OpenBatch(
-                new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, 8000), sketch, 0, 0);
+                new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, 8000));
     }
 
     private void receive(List<DeltaBatch> parts) {

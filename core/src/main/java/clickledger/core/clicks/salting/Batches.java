@@ -1,0 +1,107 @@
+package clickledger.core.clicks.salting;
+
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.Sums;
+import clickledger.core.model.ClusterSpec;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Makes a replica's changes into batches. The leader sums them as they come. A follower only holds them, and drops a batch
+ * unsummed once the log says that it was delivered. If it needs one sooner, it gets the bytes that the leader got.
+ */
+public final class Batches {
+    /** The sketch only tells operators the hot ads, and this many changes of each batch are enough for that. */
+    private static final int SAMPLED_CHANGES = 4096;
+
+    /** A closed batch whose changes are held, up to {@code heldEnd}. */
+    private record Unsummed(long number, long throughMs, long endPosition, long heldEnd) {}
+
+    private final HeavyHitters heavyHitters;
+    private final Consumer<List<DeltaBatch>> onBatch;
+
+    /** Empty while {@link #holding}. */
+    private final OpenBatch open;
+
+    private final HeldChanges held = new HeldChanges();
+    private final ArrayDeque<Unsummed> unsummed = new ArrayDeque<>();
+    private boolean leading;
+    private boolean holding;
+    private int changes;
+
+    /** {@code onBatch} gets each batch once it is summed, in order. */
+    public Batches(ClusterSpec spec, HeavyHitters heavyHitters, Consumer<List<DeltaBatch>> onBatch) {
+        this.heavyHitters = heavyHitters;
+        this.onBatch = onBatch;
+        open = new OpenBatch(spec);
+    }
+
+    /** As {@link OpenBatch#add}. */
+    public void add(long advertiserId, long adId, int minute, int billingPeriod, int kind, long costMicros) {
+        if (changes++ < SAMPLED_CHANGES) {
+            heavyHitters.vote(advertiserId, adId);
+        }
+        if (holding) {
+            held.add(advertiserId, adId, Sums.slice(minute, billingPeriod, kind), costMicros);
+        } else {
+            open.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
+        }
+    }
+
+    public void close(long number, long throughMs, long endPosition) {
+        if (holding) {
+            unsummed.add(new Unsummed(number, throughMs, endPosition, held.end()));
+        } else {
+            onBatch.accept(open.close(number, throughMs, endPosition));
+        }
+        holding = !leading;
+        changes = 0;
+    }
+
+    /** Whether to close the open batch now. Only its sums tell, so this makes them. */
+    public boolean isFull() {
+        sumAll();
+        return open.isFull();
+    }
+
+    public void lead(boolean nowLeading) {
+        leading = nowLeading;
+        if (leading) {
+            sumThrough(Long.MAX_VALUE);
+            // Earlier leaders have logged these.
+            open.takeCounts();
+            sumAll();
+        }
+    }
+
+    /** Sums the closed batches up to that one. */
+    public void sumThrough(long number) {
+        while (!unsummed.isEmpty() && unsummed.getFirst().number() <= number) {
+            Unsummed batch = unsummed.removeFirst();
+            held.moveUntil(batch.heldEnd(), open);
+            onBatch.accept(open.close(batch.number(), batch.throughMs(), batch.endPosition()));
+        }
+    }
+
+    /** Takes the number of a batch that every ledger shard has. */
+    public void dropThrough(long number) {
+        while (!unsummed.isEmpty() && unsummed.getFirst().number() <= number) {
+            held.dropUntil(unsummed.removeFirst().heldEnd());
+        }
+    }
+
+    /** Of all changes since the last call. */
+    public RowCounts takeCounts() {
+        sumAll();
+        return open.takeCounts();
+    }
+
+    private void sumAll() {
+        if (holding) {
+            sumThrough(Long.MAX_VALUE);
+            held.moveUntil(held.end(), open);
+            holding = false;
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package clickledger.core.clicks.salting;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ClusterSpec.Salting;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class BatchesTest {
+    private static final int PERIOD = 20_823;
+
+    private final TreeMap<Long, List<String>> ofLeader = new TreeMap<>();
+    private final TreeMap<Long, List<String>> ofOther = new TreeMap<>();
+
+    static LongStream seeds() {
+        return LongStream.range(0, 12);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aReplicaThatSumsLateGetsTheLeadersBytes(long seed) {
+        Random random = new Random(seed);
+        Salting salting = Salting.values()[(int) seed % 3];
+        Batches leader = batches(salting, ofLeader);
+        Batches other = batches(salting, ofOther);
+        leader.lead(true);
+        long closed = 0;
+        long delivered = 0;
+        for (int step = 0; step < 300; step++) {
+            switch (random.nextInt(12)) {
+                case 0 -> other.lead(random.nextInt(4) == 0);
+                case 1 -> other.sumThrough(closed - random.nextInt(3));
+                case 2 -> assertThat(other.isFull()).isEqualTo(leader.isFull());
+                case 3, 4 -> {
+                    delivered = random.nextLong(delivered, closed + 1);
+                    other.dropThrough(delivered);
+                }
+                case 5, 6, 7 -> {
+                    leader.close(++closed, step, 2L * step);
+                    other.close(closed, step, 2L * step);
+                }
+                default -> add(random, random.nextBoolean() ? HeldChanges.CHUNK_CHANGES : random.nextInt(3000), leader, other);
+            }
+        }
+        other.lead(true);
+
+        assertThat(ofLeader).containsAllEntriesOf(ofOther);
+        assertThat(ofOther.tailMap(delivered, false)).isEqualTo(ofLeader.tailMap(delivered, false));
+    }
+
+    @Test
+    void aFollowerNeverSumsABatchThatIsDelivered() {
+        Batches follower = batches(Salting.HOT, ofOther);
+        for (long number = 1; number <= 4; number++) {
+            add(new Random(number), 100, follower);
+            follower.close(number, 0, 0);
+        }
+        follower.dropThrough(3);
+        follower.lead(true);
+
+        // It starts to hold changes at its first close.
+        assertThat(ofOther.keySet()).containsExactly(1L, 4L);
+    }
+
+    private static void add(Random random, int changes, Batches... replicas) {
+        for (int i = 0; i < changes; i++) {
+            long adId = 1 + random.nextInt(random.nextBoolean() ? 3 : 5000);
+            int minute = PERIOD * 1440 - random.nextInt(3);
+            int kind = random.nextInt(4);
+            long costMicros = random.nextInt(1_000_000);
+            for (Batches replica : replicas) {
+                replica.add(adId % 13 + 1, adId, minute, PERIOD, kind, costMicros);
+            }
+        }
+    }
+
+    private static Batches batches(Salting salting, TreeMap<Long, List<String>> made) {
+        BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, 0, 0);
+        ClusterSpec spec = new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, 8000);
+        return new Batches(spec, new HeavyHitters(HeavyHitters.State.empty()), parts -> {
+            long number = parts.getFirst().number();
+            assertThat(made.tailMap(number)).as("batches come in order").isEmpty();
+            for (DeltaBatch part : parts) {
+                made.computeIfAbsent(number, _ -> new ArrayList<>())
+                        .add(part.throughMs() + " " + part.endPosition() + " " + Arrays.hashCode(part.rows()));
+            }
+        });
+    }
+}
