@@ -235,7 +235,10 @@ final class ClickMachine implements ShardState {
     }
 
     private List<byte[]> applyVerdicts(List<Writes.VerdictGroup> groups, List<Writes.Found> found) {
-        int count = groups.stream().mapToInt(group -> group.verdicts().size()).sum();
+        int count = 0;
+        for (Writes.VerdictGroup group : groups) {
+            count += group.verdicts().size();
+        }
         List<List<Candidate>> clicks = Writes.Found.byIndex(found, count);
         List<byte[]> codes = new ArrayList<>();
         int first = 0;

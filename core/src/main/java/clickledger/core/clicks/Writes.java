@@ -6,8 +6,8 @@ import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The requests that a leader joined into one log entry. The entry's attempts apply first, and then the verdicts.
@@ -58,10 +58,13 @@ record Writes(
         }
 
         static List<List<Candidate>> byIndex(List<Found> all, int verdicts) {
-            List<List<Candidate>> byIndex = Stream.<List<Candidate>>generate(() -> new ArrayList<>(1))
-                    .limit(verdicts)
-                    .toList();
-            all.forEach(found -> byIndex.get(found.index).add(new Candidate(found.click, found.distanceMs)));
+            List<List<Candidate>> byIndex = new ArrayList<>(Collections.nCopies(verdicts, List.of()));
+            for (Found found : all) {
+                if (byIndex.get(found.index).isEmpty()) {
+                    byIndex.set(found.index, new ArrayList<>(1));
+                }
+                byIndex.get(found.index).add(new Candidate(found.click, found.distanceMs));
+            }
             return byIndex;
         }
     }

@@ -107,7 +107,11 @@ final class WritesCodec {
     }
 
     private static List<Verdict> verdictsOf(List<Writes.VerdictGroup> groups) {
-        return groups.stream().flatMap(group -> group.verdicts().stream()).toList();
+        List<Verdict> all = new ArrayList<>();
+        for (Writes.VerdictGroup group : groups) {
+            all.addAll(group.verdicts());
+        }
+        return all;
     }
 
     private static Writes.VerdictGroup readGroup(ByteReader in) {

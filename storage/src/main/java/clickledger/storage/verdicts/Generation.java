@@ -6,6 +6,7 @@ import clickledger.core.model.ClickIds;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,7 +74,13 @@ final class Generation {
     /** In the order of a run. Only once nothing more is put; it doesn't keep readers waiting. */
     List<Item> sorted() {
         List<Item> items = new ArrayList<>(offsets.size());
-        offsets.values().forEach(offset -> items.add(itemAt(offset)));
+        long[] keys = offsets.keySet().toLongArray();
+        Arrays.setAll(keys, i -> keys[i] ^ Long.MIN_VALUE);
+        LongArrays.radixSort(keys);
+        for (long key : keys) {
+            items.add(itemAt(offsets.get(key ^ Long.MIN_VALUE)));
+        }
+        // Only ids that share a hash can be out of order, so this takes one pass.
         items.sort(Item.ORDER);
         return items;
     }

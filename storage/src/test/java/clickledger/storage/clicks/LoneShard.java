@@ -122,6 +122,11 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         replica.leadershipChanged(true);
     }
 
+    Object apply(byte[] entry) {
+        log.add(entry);
+        return replica.apply(log.size() - 1, entry);
+    }
+
     void lead(boolean leading) {
         replica.leadershipChanged(leading);
     }
@@ -189,10 +194,7 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         return proposalResult != null
                 ? proposalResult
                 : CompletableFuture.supplyAsync(
-                        () -> {
-                            log.add(entry);
-                            return replica.apply(log.size() - 1, entry);
-                        },
+                        () -> apply(entry),
                         loop);
     }
 

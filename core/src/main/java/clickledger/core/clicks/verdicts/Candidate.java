@@ -38,8 +38,12 @@ public record Candidate(Charge click, long distanceMs) {
 
     /** Those that are young enough, and of the void's advertiser if it gives one. */
     public static List<Candidate> allowed(Verdict verdict, long stampMs, List<Candidate> candidates) {
-        List<Candidate> allowed = new ArrayList<>(candidates);
-        allowed.removeIf(candidate -> !mayName(stampMs, verdict.advertiserId(), candidate.click));
+        List<Candidate> allowed = new ArrayList<>(candidates.size());
+        for (Candidate candidate : candidates) {
+            if (mayName(stampMs, verdict.advertiserId(), candidate.click)) {
+                allowed.add(candidate);
+            }
+        }
         return allowed;
     }
 

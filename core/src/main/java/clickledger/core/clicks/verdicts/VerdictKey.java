@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.ClickRules;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class VerdictKey {
     /** The stamp of something that never happened. */
     static final long NEVER = Long.MIN_VALUE / 2;
+
+    /** Making a digest costs twice as much as hashing an id with it. */
+    private static final ThreadLocal<MessageDigest> DIGESTS = ThreadLocal.withInitial(Sha256::newDigest);
 
     public enum State {
         /** It was retracted, or there is no void. */
@@ -47,7 +51,7 @@ public final class VerdictKey {
 
     /** 128 bits of its hash stand for a verdict id, which may have 512 bytes. */
     public static UUID idOf(String verdictId) {
-        ByteBuffer hash = ByteBuffer.wrap(Sha256.newDigest().digest(verdictId.getBytes(UTF_8)));
+        ByteBuffer hash = ByteBuffer.wrap(DIGESTS.get().digest(verdictId.getBytes(UTF_8)));
         return new UUID(hash.getLong(), hash.getLong());
     }
 

@@ -1,0 +1,79 @@
+package clickledger.storage.clicks;
+
+import static clickledger.storage.clicks.LoneShard.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.model.Attempt;
+import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.Verdict;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+
+/** Times a follower's loop as it applies a leader's log: {@code ApplyBenchmark VOIDED_SHARE LATE_SHARE zipf|flat}. */
+public final class ApplyBenchmark {
+    private static final int ENTRIES = 200;
+    private static final int ENTRY_ATTEMPTS = 4000;
+    private static final int ENTRY_MS = 10;
+    private static final int ADS = 3_000_000;
+
+    /** An entry that takes this long has written a segment's files, which a node does off its loop. It is left out. */
+    private static final long ROLL_NS = 10_000_000;
+
+    private ApplyBenchmark() {}
+
+    public static void main(String[] args) {
+        LoneShard shard = new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 1_000_000));
+        lead(shard, Double.parseDouble(args[0]), Double.parseDouble(args[1]), args[2].equals("flat"));
+        ClickShardStatus.Counters ofLeader = shard.status().counters();
+        long[] bestNs = new long[shard.log.size()];
+        Arrays.fill(bestNs, Long.MAX_VALUE);
+        for (int pass = 0; pass < 8; pass++) {
+            LoneShard follower = new LoneShard(shard.spec());
+            follower.lead(false);
+            for (int index = 0; index < bestNs.length; index++) {
+                long startNs = cpuNs();
+                follower.apply(shard.log.get(index));
+                bestNs[index] = Math.min(bestNs[index], cpuNs() - startNs);
+            }
+            assertThat(follower.status().counters()).isEqualTo(ofLeader);
+        }
+        long totalNs = Arrays.stream(bestNs).filter(ns -> ns < ROLL_NS).sum();
+        System.out.printf(
+                "%.1f ns and %.3f rows an attempt%n",
+                (double) totalNs / ofLeader.attempts(), (double) ofLeader.deltaRows() / ofLeader.attempts());
+    }
+
+    private static long cpuNs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    private static void lead(LoneShard shard, double voided, double late, boolean flat) {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int entry = 0; entry < ENTRIES; entry++) {
+            List<Attempt> attempts = new ArrayList<>();
+            List<Verdict> voids = new ArrayList<>();
+            for (int i = 0; i < ENTRY_ATTEMPTS; i++) {
+                String id = new UUID(random.nextLong(), random.nextLong()).toString();
+                long skewed = random.nextInt(5) < 2 ? ADS + 1 : (long) Math.pow(ADS, random.nextDouble());
+                long ad = flat ? 1 + random.nextInt(ADS) : skewed;
+                long timeMs = START_MS - (random.nextDouble() < late ? random.nextLong(21_600_000) : 0);
+                attempts.add(new Attempt(id, 1 + ad % 400_000, ad, timeMs, 10_000 + random.nextInt(2_000_000), "pub-88"));
+                if (random.nextDouble() < voided) {
+                    voids.add(new Verdict("v-" + id, id, Verdict.Action.VOID, "bots", timeMs, "analyst"));
+                }
+            }
+            shard.call(LoneShard.request(attempts));
+            if (!voids.isEmpty()) {
+                shard.call(new StoreVerdicts(voids));
+            }
+            shard.loop().run(ENTRY_MS / 2);
+        }
+        shard.settle();
+    }
+}
