@@ -2,6 +2,7 @@ package clickledger.core.ledger;
 
 import clickledger.core.io.ByteReader;
 import clickledger.core.io.ByteWriter;
+import clickledger.core.io.Varints;
 
 /**
  * A cursor over packed deltas: the form in which counted clicks travel from a click shard to a ledger shard. A row is
@@ -22,6 +23,11 @@ public final class DeltaRows {
 
     private static final int KIND_BITS = 2;
     private static final int DAY_MINUTES = 1440;
+
+    /** A minute of four bytes, a period and kind of one, and a count of one; and a bit for each byte that ends one. */
+    private static final int USUAL_MIDDLE_BYTES = 6;
+
+    private static final int USUAL_MIDDLE_ENDS = 0b111_000;
 
     private final ByteReader reader;
     private long advertiserId;
@@ -56,7 +62,7 @@ public final class DeltaRows {
         long periodAndKind = (long) (billingPeriod - minute / DAY_MINUTES) << KIND_BITS | kind;
         if (minute >>> 21 != 0 && (minute >>> 28 | periodAndKind >>> 6 | count >>> 7) == 0) {
             // The usual lengths, of four bytes, one and one, for which no integer has to be measured.
-            int at = rows.extend(6);
+            int at = rows.extend(USUAL_MIDDLE_BYTES);
             byte[] bytes = rows.array();
             bytes[at] = (byte) (minute | 0x80);
             bytes[at + 1] = (byte) (minute >>> 7 | 0x80);
@@ -77,13 +83,41 @@ public final class DeltaRows {
         if (!reader.hasMore()) {
             return false;
         }
+        int at = reader.position();
+        if (at > reader.array().length - 2 * Varints.SCANNED_BYTES || !readAtOnce(reader.array(), at)) {
+            readInTurn();
+        }
+        return true;
+    }
+
+    /** Finds where the integers end before it reads any, so that none waits for another. It takes the usual lengths only. */
+    private boolean readAtOnce(byte[] bytes, int at) {
+        int ends = Varints.endsFrom(bytes, at);
+        int ad = Integer.numberOfTrailingZeros(ends) + 1;
+        int window = Integer.numberOfTrailingZeros(ends & (ends - 1)) + 1;
+        int cost = window + USUAL_MIDDLE_BYTES;
+        if (((ad - 1) | (window - ad - 1)) >= Long.BYTES
+                || (ends >>> window & ((1 << USUAL_MIDDLE_BYTES) - 1)) != USUAL_MIDDLE_ENDS) {
+            return false;
+        }
+        advertiserId = Varints.valueAt(bytes, at);
+        adId = Varints.valueAt(bytes, at + ad);
+        minute = (int) Varints.valueAt(bytes, at + window);
+        int zigzag = bytes[at + cost - 2];
+        periodAndKind = (zigzag >>> 1) ^ -(zigzag & 1);
+        count = bytes[at + cost - 1];
+        reader.seek(at + cost);
+        costMicros = reader.readUnsigned();
+        return true;
+    }
+
+    private void readInTurn() {
         advertiserId = reader.readUnsigned();
         adId = reader.readUnsigned();
         minute = (int) reader.readUnsigned();
         periodAndKind = reader.readSigned();
         count = reader.readUnsigned();
         costMicros = reader.readUnsigned();
-        return true;
     }
 
     public long advertiserId() {

@@ -26,6 +26,11 @@ public final class Sums {
         return ((long) minute << 32) | Integer.toUnsignedLong((period << 2) | kind);
     }
 
+    /** Of a sum's key. Only its high bits are well mixed. */
+    public static long hash(long advertiserId, long adId, long slice) {
+        return advertiserId * 0xC2B2_AE3D_27D4_EB4FL + adId * 0x9E37_79B9_7F4A_7C15L + slice * 0xD6E8_FEB8_6659_FD93L;
+    }
+
     public static int minuteOf(long slice) {
         return (int) (slice >> 32);
     }

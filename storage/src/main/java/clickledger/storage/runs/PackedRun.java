@@ -12,6 +12,7 @@ import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Selection;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A run as one file: a table of entries, three tables of {@link RollUps}, and the publishes. */
 final class PackedRun implements Run {
@@ -32,6 +33,7 @@ final class PackedRun implements Run {
 
     private final SectionedFile file;
     private final RunSummary summary;
+    private volatile @Nullable Long fingerprint;
 
     PackedRun(CheckedFile file, RunSummary summary) {
         this.file = new SectionedFile(file);
@@ -51,6 +53,23 @@ final class PackedRun implements Run {
     @Override
     public RowCursor entries() {
         return file.table(ENTRIES);
+    }
+
+    @Override
+    public long fingerprint() {
+        Long known = fingerprint;
+        return known == null ? readBack(_ -> {}) : known;
+    }
+
+    /** Gives every entry, and takes the fingerprint on the way, so that one reading serves all checks and the run's merge. */
+    long readBack(Consumer<Row> check) {
+        long sum = 0;
+        for (RowCursor entries = entries(); entries.next(); ) {
+            sum += entries.row().fingerprint();
+            check.accept(entries.row());
+        }
+        fingerprint = sum;
+        return sum;
     }
 
     @Override
@@ -145,7 +164,9 @@ final class PackedRun implements Run {
             while (copy.position() < source.length()) {
                 copy.write(source.read(copy.position(), (int) Math.min(COPY_BYTES, source.length() - copy.position())));
             }
-            return new PackedRun(new CheckedFile(store, copy.finish()), summary);
+            PackedRun copied = new PackedRun(new CheckedFile(store, copy.finish()), summary);
+            copied.fingerprint = fingerprint;
+            return copied;
         }
     }
 

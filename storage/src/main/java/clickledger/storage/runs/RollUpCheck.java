@@ -39,12 +39,13 @@ final class RollUpCheck {
             new RollUpCheck(run.adMinutes(), true, true),
             new RollUpCheck(run.adHours(), true, false)
         };
-        RowCursor entries = run.entries();
-        while (entries.next() && (checks[0].isOpen() || checks[1].isOpen() || checks[2].isOpen())) {
+        run.readBack(entry -> {
             for (RollUpCheck check : checks) {
-                check.add(entries.row());
+                if (check.isOpen()) {
+                    check.add(entry);
+                }
             }
-        }
+        });
         return Arrays.stream(checks).allMatch(RollUpCheck::finish);
     }
 

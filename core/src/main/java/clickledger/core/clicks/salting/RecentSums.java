@@ -43,8 +43,7 @@ final class RecentSums {
 
     void add(long advertiserId, long adId, int minute, int period, int kind, long costMicros) {
         long slice = Sums.slice(minute, period, kind);
-        long hash =
-                advertiserId * 0xC2B2_AE3D_27D4_EB4FL + adId * 0x9E37_79B9_7F4A_7C15L + slice * 0xD6E8_FEB8_6659_FD93L;
+        long hash = Sums.hash(advertiserId, adId, slice);
         int at = held * SUM_LONGS;
         block[at + ADVERTISER] = advertiserId;
         block[at + AD] = adId;

@@ -193,6 +193,6 @@ public final class PendingSums {
     }
 
     private static long hash(long[] rows, int at) {
-        return HashCommon.mix(HashCommon.mix(HashCommon.mix(rows[at + ADVERTISER]) + rows[at + AD]) + rows[at + SLICE]);
+        return HashCommon.mix(Sums.hash(rows[at + ADVERTISER], rows[at + AD], rows[at + SLICE]));
     }
 }

@@ -62,10 +62,15 @@ public final class Row extends Sum {
 
     /** A hash of all that an entry holds. The sum of these tells whether some entries came through a write unchanged. */
     public long fingerprint() {
-        long key = HashCommon.mix(
-                HashCommon.mix(HashCommon.mix(advertiserId) + adId) + ((long) minute << Integer.SIZE) + period);
-        long figures = HashCommon.mix(HashCommon.mix(HashCommon.mix(clicks) + voided) + costLow) + costHigh;
-        return HashCommon.mix(HashCommon.mix(key + publish * Byte.SIZE + reason) ^ figures);
+        // Each factor is odd, so a change of any one part changes the result. The products don't wait for each other.
+        return HashCommon.murmurHash3(advertiserId * 0x9E37_79B9_7F4A_7C15L
+                + adId * 0xC2B2_AE3D_27D4_EB4FL
+                + (((long) minute << Integer.SIZE) + period) * 0xD6E8_FEB8_6659_FD93L
+                + clicks * 0xA076_1D64_78BD_642FL
+                + voided * 0xE703_7ED1_A0B4_28DBL
+                + costLow * 0x8EBC_6AF0_9C88_C6E3L
+                + costHigh * 0x5899_65CC_7537_4CC3L
+                + (publish * Byte.SIZE + reason) * 0x1D8E_4E27_C47D_124FL);
     }
 
     public long windowStartMs() {

@@ -19,14 +19,8 @@ public interface Run {
 
     RowCursor entries();
 
-    /** The sum of its entries' {@link Row#fingerprint}s. It reads them all. */
-    default long fingerprint() {
-        long sum = 0;
-        for (RowCursor entries = entries(); entries.next(); ) {
-            sum += entries.row().fingerprint();
-        }
-        return sum;
-    }
+    /** The sum of its entries' {@link Row#fingerprint}s, as they were first read back. The first call may read them all. */
+    long fingerprint();
 
     /** Sums by ad, each at its hour's first minute. They cover an advertiser's hour wholly or not at all. */
     RowCursor adHours();
