@@ -47,7 +47,8 @@ final class Checkpointer {
     private long capturedBatches;
     private long lastTookMs;
 
-    Checkpointer(ReplicaContext context, IdIndex ids, VerdictStore verdicts, Batches sums, Outbox outbox, Archive archive) {
+    Checkpointer(
+            ReplicaContext context, IdIndex ids, VerdictStore verdicts, Batches sums, Outbox outbox, Archive archive) {
         this.context = context;
         this.ids = ids;
         this.verdicts = verdicts;

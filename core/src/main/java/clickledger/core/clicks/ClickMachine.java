@@ -6,8 +6,8 @@ import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.Repeats;
-import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.clicks.salting.Batches;
+import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Moment;
@@ -115,6 +115,7 @@ final class ClickMachine implements ShardState {
             segmentOpenedMs = stampMs();
         }
         boundaries = writes.boundaries();
+        sums.sumAs020(boundaries.inferred());
         tally.add(writes.summed());
         entryPosition = position;
         batchesEnded = 0;

@@ -240,7 +240,8 @@ final class Proposer {
         Boundaries boundaries = planner.plan(rows, bytes, findings.stampMs(), tick);
         EntryDigest digest = EntryDigest.of(new AttemptRows(attempts.array(), 0, attempts.size()));
         return ClickEntry.encode(
-                new Writes(boundaries, digest, stampMs, tick, verdicts, delivered, findings, machine.takeRowCounts()), attempts);
+                new Writes(boundaries, digest, stampMs, tick, verdicts, delivered, findings, machine.takeRowCounts()),
+                attempts);
     }
 
     private void answer(List<Pending> taken, Writes.Outcome outcome) {

@@ -103,7 +103,7 @@ public final class DeltaRows {
         advertiserId = Varints.valueAt(bytes, at);
         adId = Varints.valueAt(bytes, at + ad);
         minute = (int) Varints.valueAt(bytes, at + window);
-        int zigzag = bytes[at + cost - 2];
+        long zigzag = bytes[at + cost - 2];
         periodAndKind = (zigzag >>> 1) ^ -(zigzag & 1);
         count = bytes[at + cost - 1];
         reader.seek(at + cost);

@@ -49,10 +49,14 @@ class ClickEntryTest {
     void countsOfRowsComeBack() {
         Writes plain = writes(Boundaries.NONE, new EntryDigest(1, 2));
         RowCounts counts = new RowCounts(0, 300);
-        Writes writes = new Writes(plain.boundaries(), plain.digest(), 1, true, plain.verdicts(), new long[0], plain.findings(), counts);
+        Writes writes = new Writes(
+                plain.boundaries(), plain.digest(), 1, true, plain.verdicts(), new long[0], plain.findings(), counts);
         attempts.writeByte(7);
 
-        assertThat(((ClickEntry) ClickEntry.decode(ClickEntry.encode(writes, attempts))).writes().summed()).isEqualTo(counts);
+        assertThat(((ClickEntry) ClickEntry.decode(ClickEntry.encode(writes, attempts)))
+                        .writes()
+                        .summed())
+                .isEqualTo(counts);
     }
 
     @Test

@@ -27,7 +27,14 @@ class DeltaRowsTest {
 
         List<Delta> read = new ArrayList<>();
         for (DeltaRows row = new DeltaRows(packed.toArray()); row.next(); ) {
-            read.add(new Delta(row.advertiserId(), row.adId(), row.minute(), row.billingPeriod(), row.kind(), row.count(), row.costMicros()));
+            read.add(new Delta(
+                    row.advertiserId(),
+                    row.adId(),
+                    row.minute(),
+                    row.billingPeriod(),
+                    row.kind(),
+                    row.count(),
+                    row.costMicros()));
         }
         assertThat(read).isEqualTo(written);
     }

@@ -60,10 +60,11 @@ public final class ApplyBenchmark {
             List<Verdict> voids = new ArrayList<>();
             for (int i = 0; i < ENTRY_ATTEMPTS; i++) {
                 String id = new UUID(random.nextLong(), random.nextLong()).toString();
-                long skewed = random.nextInt(5) < 2 ? ADS + 1 : (long) Math.pow(ADS, random.nextDouble());
-                long ad = flat ? 1 + random.nextInt(ADS) : skewed;
+                long skewed = random.nextInt(5) < 2 ? ADS + 1L : (long) Math.pow(ADS, random.nextDouble());
+                long ad = flat ? 1L + random.nextInt(ADS) : skewed;
                 long timeMs = START_MS - (random.nextDouble() < late ? random.nextLong(21_600_000) : 0);
-                attempts.add(new Attempt(id, 1 + ad % 400_000, ad, timeMs, 10_000 + random.nextInt(2_000_000), "pub-88"));
+                attempts.add(
+                        new Attempt(id, 1 + ad % 400_000, ad, timeMs, 10_000L + random.nextInt(2_000_000), "pub-88"));
                 if (random.nextDouble() < voided) {
                     voids.add(new Verdict("v-" + id, id, Verdict.Action.VOID, "bots", timeMs, "analyst"));
                 }

@@ -191,11 +191,7 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
 
     @Override
     public CompletableFuture<Object> propose(byte[] entry) {
-        return proposalResult != null
-                ? proposalResult
-                : CompletableFuture.supplyAsync(
-                        () -> apply(entry),
-                        loop);
+        return proposalResult != null ? proposalResult : CompletableFuture.supplyAsync(() -> apply(entry), loop);
     }
 
     @Override

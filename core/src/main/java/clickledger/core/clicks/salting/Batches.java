@@ -18,11 +18,14 @@ public final class Batches {
     /** A closed batch whose changes are held, up to {@code heldEnd}. */
     private record Unsummed(long number, long throughMs, long endPosition, long heldEnd) {}
 
+    private final ClusterSpec spec;
     private final HeavyHitters heavyHitters;
     private final Consumer<List<DeltaBatch>> onBatch;
 
     /** Empty while {@link #holding}. */
-    private final OpenBatch open;
+    private OpenBatch open;
+
+    private boolean of020;
 
     private final HeldChanges held = new HeldChanges();
     private final ArrayDeque<Unsummed> unsummed = new ArrayDeque<>();
@@ -32,9 +35,19 @@ public final class Batches {
 
     /** {@code onBatch} gets each batch once it is summed, in order. */
     public Batches(ClusterSpec spec, HeavyHitters heavyHitters, Consumer<List<DeltaBatch>> onBatch) {
+        this.spec = spec;
         this.heavyHitters = heavyHitters;
         this.onBatch = onBatch;
-        open = new OpenBatch(spec);
+        open = new OpenBatch(spec, OpenBatch.SLOT_BITS);
+    }
+
+    /** Says whether the next changes come from a log of 0.2.0. That may change only while the open batch is empty. */
+    public void sumAs020(boolean as020) {
+        if (as020 != of020) {
+            sumAll();
+            of020 = as020;
+            open = new OpenBatch(spec, as020 ? OpenBatch.SLOT_BITS_OF_020 : OpenBatch.SLOT_BITS);
+        }
     }
 
     /** As {@link OpenBatch#add}. */

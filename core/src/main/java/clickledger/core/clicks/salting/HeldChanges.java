@@ -45,7 +45,13 @@ final class HeldChanges {
             int first = placeOf(removed);
             for (int at = first; at < first + count * CHANGE_LONGS; at += CHANGE_LONGS) {
                 long slice = chunk[at + 2];
-                batch.add(chunk[at], chunk[at + 1], Sums.minuteOf(slice), Sums.periodOf(slice), Sums.kindOf(slice), chunk[at + 3]);
+                batch.add(
+                        chunk[at],
+                        chunk[at + 1],
+                        Sums.minuteOf(slice),
+                        Sums.periodOf(slice),
+                        Sums.kindOf(slice),
+                        chunk[at + 3]);
             }
             dropUntil(removed + count);
         }

@@ -15,13 +15,16 @@ import java.util.List;
  * way the ledger adds what arrives, so an ad may turn hot or cold between any two clicks.
  *
  * <p>Release 0.2.0 ended a batch wherever {@link #isFull} said so, and logged nothing of it. While its logs are migrated,
- * that must give the answers that it gave then.
+ * that must give the answers that it gave then, and does with {@link #SLOT_BITS_OF_020}.
  */
 final class OpenBatch {
     /** The rest of a part's limit is for the partial counts, which join it at the close. */
     private static final int FULL_PART_BYTES = DeltaBatch.MAX_ROW_BYTES / 3;
 
-    private static final int SLOT_BITS = 12;
+    /** The table of recent sums has two to this power slots. Twice as many would save 5% of the rows, for 1.3 MB a replica. */
+    static final int SLOT_BITS = 15;
+
+    static final int SLOT_BITS_OF_020 = 12;
 
     private final ClusterSpec.Salting salting;
     private final PartialCounts partials = new PartialCounts();
@@ -33,11 +36,11 @@ final class OpenBatch {
     private long saltedChanges;
     private long rows;
 
-    OpenBatch(ClusterSpec spec) {
+    OpenBatch(ClusterSpec spec, int maxSlotBits) {
         salting = spec.salting();
         // Small segments, as in tests and simulations, get as few slots, so that sums are displaced there too.
         int segmentBits = Integer.SIZE - Integer.numberOfLeadingZeros(spec.segmentRows());
-        recent = new RecentSums(Math.clamp(segmentBits - 3, 1, SLOT_BITS), this::appendRecent);
+        recent = new RecentSums(Math.clamp(segmentBits - 3, 1, maxSlotBits), this::appendRecent);
         parts = new ByteWriter[spec.ledgerShards()];
         for (int i = 0; i < parts.length; i++) {
             parts[i] = new ByteWriter(64);

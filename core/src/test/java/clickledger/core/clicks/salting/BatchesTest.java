@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -20,8 +21,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class BatchesTest {
     private static final int PERIOD = 20_823;
 
-    private final TreeMap<Long, List<String>> ofLeader = new TreeMap<>();
-    private final TreeMap<Long, List<String>> ofOther = new TreeMap<>();
+    private final NavigableMap<Long, List<String>> ofLeader = new TreeMap<>();
+    private final NavigableMap<Long, List<String>> ofOther = new TreeMap<>();
 
     static LongStream seeds() {
         return LongStream.range(0, 12);
@@ -31,7 +32,7 @@ class BatchesTest {
     @MethodSource("seeds")
     void aReplicaThatSumsLateGetsTheLeadersBytes(long seed) {
         Random random = new Random(seed);
-        Salting salting = Salting.values()[(int) seed % 3];
+        Salting salting = List.of(Salting.values()).get((int) seed % 3);
         Batches leader = batches(salting, ofLeader);
         Batches other = batches(salting, ofOther);
         leader.lead(true);
@@ -50,7 +51,8 @@ class BatchesTest {
                     leader.close(++closed, step, 2L * step);
                     other.close(closed, step, 2L * step);
                 }
-                default -> add(random, random.nextBoolean() ? HeldChanges.CHUNK_CHANGES : random.nextInt(3000), leader, other);
+                default ->
+                    add(random, random.nextBoolean() ? HeldChanges.CHUNK_CHANGES : random.nextInt(3000), leader, other);
             }
         }
         other.lead(true);
@@ -73,9 +75,31 @@ class BatchesTest {
         assertThat(ofOther.keySet()).containsExactly(1L, 4L);
     }
 
+    /** The number is from release 0.2.0's own code. */
+    @Test
+    void aBatchOf020IsFullWhereItWasThenAndLaterOnesHoldMore() {
+        Batches batches = batches(Salting.HOT, 1_000_000, ofLeader);
+        batches.sumAs020(true);
+        assertThat(changesUntilFull(batches)).isEqualTo(544896);
+
+        batches.close(1, 0, 0);
+        batches.sumAs020(false);
+        assertThat(changesUntilFull(batches)).isGreaterThan(544896);
+    }
+
+    private static int changesUntilFull(Batches batches) {
+        Random random = new Random(1);
+        int added = 0;
+        for (; !batches.isFull(); added++) {
+            long adId = random.nextInt(3) == 0 ? random.nextInt(3000) : random.nextInt(1 << 30);
+            batches.add(adId % 13 + 1, adId, PERIOD * 1440, PERIOD, 0, random.nextInt(1_000_000));
+        }
+        return added;
+    }
+
     private static void add(Random random, int changes, Batches... replicas) {
         for (int i = 0; i < changes; i++) {
-            long adId = 1 + random.nextInt(random.nextBoolean() ? 3 : 5000);
+            long adId = 1L + random.nextInt(random.nextBoolean() ? 3 : 5000);
             int minute = PERIOD * 1440 - random.nextInt(3);
             int kind = random.nextInt(4);
             long costMicros = random.nextInt(1_000_000);
@@ -85,9 +109,13 @@ class BatchesTest {
         }
     }
 
-    private static Batches batches(Salting salting, TreeMap<Long, List<String>> made) {
+    private static Batches batches(Salting salting, NavigableMap<Long, List<String>> made) {
+        return batches(salting, 8000, made);
+    }
+
+    private static Batches batches(Salting salting, int segmentRows, NavigableMap<Long, List<String>> made) {
         BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, 0, 0);
-        ClusterSpec spec = new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, 8000);
+        ClusterSpec spec = new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, segmentRows);
         return new Batches(spec, new HeavyHitters(HeavyHitters.State.empty()), parts -> {
             long number = parts.getFirst().number();
             assertThat(made.tailMap(number)).as("batches come in order").isEmpty();

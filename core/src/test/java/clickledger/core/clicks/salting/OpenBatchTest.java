@@ -124,7 +124,8 @@ class OpenBatchTest {
     private OpenBatch batch(Salting salting) {
         BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, 0, 0);
         return new OpenBatch(
-                new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, 8000));
+                new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, 8000),
+                OpenBatch.SLOT_BITS_OF_020);
     }
 
     private void receive(List<DeltaBatch> parts) {
