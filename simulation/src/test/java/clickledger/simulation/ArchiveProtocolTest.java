@@ -44,9 +44,12 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The way from a rolled segment to a listed one, on three simulated nodes, one situation at a time. */
@@ -147,6 +150,29 @@ class ArchiveProtocolTest {
 
         assertEveryNodeHoldsExactlyTheListedFiles(3);
         assertThat(writers).filteredOn(node -> node == 3).hasSize(3);
+    }
+
+    @Test
+    void pagesOfUuidsPassTheCheckAndAreWrittenAgainAlike() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Attempt> attempts = Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()))
+                .limit(600)
+                .map(id -> new Attempt(id.toString(), 1, 1, START_MS, 1, "pub-" + random.nextInt(9)))
+                .toList();
+        cannotFetch.add(leader().id() % 3 + 1);
+
+        inspector.ask(SHARD, new StoreAttempts(AttemptRows.pack(attempts), attempts.size()));
+
+        assertEveryNodeHoldsExactlyTheListedFiles(1);
+        ArchivedSegment listed = inspector.ask(SHARD, WHOLE).segments().getFirst();
+        for (Member member : world.group(SHARD).members()) {
+            assertThat(IntStream.range(0, attempts.size())
+                            .mapToObj(row -> new ParquetArchive()
+                                    .open(member.disk().files(), listed)
+                                    .attemptAt(row)
+                                    .attempt()))
+                    .isEqualTo(attempts);
+        }
     }
 
     @Test

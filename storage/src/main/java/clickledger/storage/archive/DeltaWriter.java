@@ -43,9 +43,13 @@ final class DeltaWriter {
     /** Gives the least. */
     private long takeDeltas(long[] values, int from, int count) {
         long min = Long.MAX_VALUE;
+        long last = values[from - 1];
         for (int i = 0; i < count; i++) {
-            block[i] = values[from + i] - values[from + i - 1];
-            min = Math.min(min, block[i]);
+            long value = values[from + i];
+            long delta = value - last;
+            last = value;
+            block[i] = delta;
+            min = Math.min(min, delta);
         }
         return min;
     }

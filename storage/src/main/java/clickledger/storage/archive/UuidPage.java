@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import clickledger.core.io.ByteWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 
 /**
  * A full page of lower-case UUIDs as a zstd frame (RFC 8878), made straight from their bits. To any other reader it is
@@ -46,11 +47,18 @@ final class UuidPage {
     private static final int LAST_COMPRESSED_BLOCK = 0b10_1;
     private static final int HUFFMAN_IN_FOUR_STREAMS = 0b10_10;
 
-    // Characters are coded eight or ten at a time, each in a lane of five bits: "dddddddd" and "-dddd-dddd".
-    private static final long LANES = 0b00001_00001_00001_00001_00001_00001_00001_00001_00001_00001L;
-    private static final long OUTER_DIGITS = LANES >>> 10;
-    private static final long HYPHENS = 1L << 45 | 1L << 20;
-    private static final long INNER_DIGITS = LANES ^ HYPHENS;
+    /** A shift looks at only so many bits of its distance. */
+    private static final int LENGTH_BITS = 6;
+
+    /**
+     * The code of each two digits, above its length. {@code Long.compress} needs no table and half the time, but takes
+     * hundreds of cycles on some processors.
+     */
+    private static final int[] PAIRS =
+            IntStream.range(0, 256).map(UuidPage::codeOf).toArray();
+
+    /** The code of a hyphen. It also goes before a group's codes as a set bit, which tells how long they are. */
+    private static final int ONE = 1;
 
     private static final long NIBBLES = 0x1111_1111_1111_1111L;
     private static final int NIBBLES_AT_ONCE = 13;
@@ -120,12 +128,35 @@ final class UuidPage {
         for (int id = firstId + STREAM_IDS - 1; id >= firstId; id--) {
             long high = halves[2 * id];
             long low = halves[2 * id + 1];
-            stream.add(low, OUTER_DIGITS, 0);
-            stream.add(low >>> 32, INNER_DIGITS, HYPHENS);
-            stream.add(high, INNER_DIGITS, HYPHENS);
-            stream.add(high >>> 32, OUTER_DIGITS, 0);
+            stream.add(fourDigits(fourDigits(ONE, low >>> 16), low));
+            stream.add(twoGroups(low >>> 32));
+            stream.add(twoGroups(high));
+            stream.add(fourDigits(fourDigits(ONE, high >>> 48), high >>> 32));
         }
         return stream.finish();
+    }
+
+    /** The eight lowest digits, as "-dddd-dddd". */
+    private static long twoGroups(long digits) {
+        return fourDigits(fourDigits(ONE << 4 | ONE, digits >>> 16) << 4 | ONE, digits);
+    }
+
+    /** Appends the codes of the four lowest digits. */
+    private static long fourDigits(long codes, long digits) {
+        int first = PAIRS[(int) (digits >>> 8) & 0xFF];
+        int second = PAIRS[(int) digits & 0xFF];
+        return (codes << first | first >>> LENGTH_BITS) << second | second >>> LENGTH_BITS;
+    }
+
+    private static int codeOf(int pair) {
+        int code = 0;
+        int length = 0;
+        for (int shift = 0; shift < Byte.SIZE; shift += 4) {
+            int sum = (pair >>> shift & 0xF) + 2;
+            code |= (sum & 0xF) << length;
+            length += 4 + (sum >>> 4);
+        }
+        return code << LENGTH_BITS | length;
     }
 
     private static void put(byte[] bytes, int at, int length, int value) {
@@ -146,13 +177,11 @@ final class UuidPage {
             this.at = at;
         }
 
-        /** Adds the eight low digits. The other two arguments have the lowest bit of each lane that they name. */
-        void add(long digits, long digitLanes, long hyphenLanes) {
-            long codeBits = 0xF * (digitLanes | hyphenLanes);
-            long sums = Long.expand(digits, 0xF * digitLanes) + 2 * digitLanes + hyphenLanes;
-            long used = codeBits | sums;
-            word |= Long.compress(sums & codeBits, used) << bits;
-            bits += Long.bitCount(used);
+        /** Takes codes behind a set bit. */
+        void add(long marked) {
+            int length = BitPacking.widthOf(marked) - 1;
+            word |= (marked ^ 1L << length) << bits;
+            bits += length;
             WORDS.set(into, at, word);
             at += bits >>> 3;
             word >>>= bits & ~7;

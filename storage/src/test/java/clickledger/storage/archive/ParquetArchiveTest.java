@@ -108,14 +108,31 @@ class ParquetArchiveTest {
     @ValueSource(ints = {1, 5000, 140_000})
     void theFilesDigestIsThatOfTheLoggedRows(int attempts) {
         SampleSegment rows = ChangingRows.of(attempts, attempts);
+        SplittableRandom random = new SplittableRandom(attempts);
         long logged = 0;
-        for (Row row : rows.attempts) {
-            EntryDigest entry = EntryDigest.of(new AttemptRows(AttemptRows.pack(List.of(row.attempt()))));
-            long stamp = RowsDigest.ofValue(RowsDigest.code("stamp_ms"), row.stampMs());
-            logged += (entry.sum() + stamp) * RowsDigest.weight(row.position());
+        for (int from = 0, to; from < attempts; from = to) {
+            // An entry's attempts have consecutive positions.
+            to = from + 1;
+            while (to < attempts
+                    && rows.attempts.get(to).position()
+                            == rows.attempts.get(to - 1).position() + 1
+                    && random.nextInt(1000) > 0) {
+                to++;
+            }
+            logged += digestAsLogged(rows.attempts.subList(from, to));
         }
 
         assertThat(format.digest(store, write(rows)).attempts()).isEqualTo(logged);
+    }
+
+    private static long digestAsLogged(List<Row> rows) {
+        EntryDigest entry = EntryDigest.of(
+                new AttemptRows(AttemptRows.pack(rows.stream().map(Row::attempt).toList())));
+        long stamps = rows.stream()
+                .mapToLong(row -> RowsDigest.ofValue(RowsDigest.code("stamp_ms"), row.stampMs())
+                        * RowsDigest.weight(row.position()))
+                .sum();
+        return stamps + entry.sum() * RowsDigest.weight(rows.getFirst().position()) + 2 * entry.indexedSum();
     }
 
     @Test
