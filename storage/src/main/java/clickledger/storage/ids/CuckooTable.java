@@ -7,22 +7,32 @@ import clickledger.core.io.FileStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which segments may hold the ids of one hash range. Each id has one entry, in either of two {@link Line lines}: a
- * fingerprint, and a tag that names a group of {@code 2^groupBits} neighbouring segments, modulo the number of tags. Its
- * size is fixed. Once it is spilled to a file it can only be searched.
+ * Tells which segments may hold the ids of one hash range. Each id has one entry: a fingerprint, and a tag that names a
+ * group of {@code 2^groupBits} neighbouring segments, modulo the number of tags. It lies in its home {@link Line line}, or
+ * if that was full it is a stray in one other line. Once the table is spilled to a file it can only be searched.
+ *
+ * <p>Its size is fixed, but it can be {@link #split}. While there are few segments, the tag leaves bits spare, and those
+ * hold the hash's next bits after the range's. Lines are chosen by the bits after those.
  */
 final class CuckooTable {
     /** Tables up to this size are left to the garbage collector. */
     private static final int MAX_COLLECTED_BYTES = 64 * 1024;
 
+    private static final int MAX_KICKS = 8;
     private static final int COPY_BYTES = 16 * 1024;
 
     private final int depth;
+    private final int spareBits;
     private final int lines;
     private final int groupBits;
+
+    /** The group whose tag is zero. */
+    private final long baseGroup;
+
     private final long lineZero;
     private MemorySegment memory;
 
@@ -31,7 +41,7 @@ final class CuckooTable {
 
     private @Nullable CheckedFile file;
 
-    /** Entries that found no room, each beneath the lower of its two lines. Empty unless many hashes are equal. */
+    /** Entries that found no room, each beneath its home line. Empty unless many hashes are equal. */
     private final LongArrayList overflow = new LongArrayList();
 
     private long firstSegment;
@@ -42,8 +52,14 @@ final class CuckooTable {
     private int touched;
 
     /** For the hashes of a range of that depth, and for segments from {@code firstSegment} on. */
-    CuckooTable(int depth, int lines, int groupBits, long firstSegment) {
+    CuckooTable(int depth, int spareBits, int lines, int groupBits, long firstSegment) {
+        this(depth, spareBits, lines, groupBits, firstSegment, firstSegment >> groupBits);
+    }
+
+    private CuckooTable(int depth, int spareBits, int lines, int groupBits, long firstSegment, long baseGroup) {
+        this.baseGroup = baseGroup;
         this.depth = depth;
+        this.spareBits = spareBits;
         this.lines = lines;
         this.groupBits = groupBits;
         this.firstSegment = firstSegment;
@@ -57,8 +73,8 @@ final class CuckooTable {
 
     /** Not once the table is spilled or freed. */
     void locate(long hash, Prefetch into, int index) {
-        int first = firstLine(hash);
-        into.set(index, lineZero, first, otherLine(first, fingerprint(hash)), fingerprint(hash));
+        int home = homeLine(hash);
+        into.set(index, lineZero, home, otherLine(home, fingerprint(hash)), fingerprint(hash));
     }
 
     /** Whether some entries are in neither of their lines. */
@@ -68,20 +84,17 @@ final class CuckooTable {
 
     /** Adds the segments before {@code endSegment} that may hold the hash, which has that place in its batch. */
     void search(long hash, long endSegment, Candidates into, int place) {
-        int fingerprint = fingerprint(hash);
-        int first = firstLine(hash);
-        int second = otherLine(first, fingerprint);
-        if (file != null) {
-            searchLine(load(file, first), fingerprint, endSegment, into, place);
-            searchLine(load(file, second), fingerprint, endSegment, into, place);
-        } else {
-            searchLine(first, fingerprint, endSegment, into, place);
-            searchLine(second, fingerprint, endSegment, into, place);
+        int key = key(hash);
+        int home = homeLine(hash);
+        int other = otherLine(home, fingerprint(hash));
+        int loaded = load(home);
+        searchLine(loaded, key, endSegment, into, place);
+        if (Line.hasStray(memory, loaded, fingerprint(hash)) != 0) {
+            searchLine(load(other), key | Line.STRAY, endSegment, into, place);
         }
         for (int i = 0; i < overflow.size(); i++) {
             int entry = (int) overflow.getLong(i);
-            if (overflow.getLong(i) == overflowed(first, second, entry)
-                    && (entry & Line.FINGERPRINT_MASK) == fingerprint) {
+            if (overflow.getLong(i) == overflowed(home, entry) && keyOf(entry) == key) {
                 addGroup(entry, endSegment, into, place);
             }
         }
@@ -91,8 +104,7 @@ final class CuckooTable {
     void touchMoved(IdSlice slice) {
         int sum = 0;
         for (int i = 0; i < slice.moveCount; i++) {
-            int first = firstLine(slice.moves[i]);
-            sum += Line.touch(memory, first) + Line.touch(memory, otherLine(first, fingerprint(slice.moves[i])));
+            sum += Line.touch(memory, homeLine(slice.moves[i]));
         }
         touched = sum;
     }
@@ -113,16 +125,32 @@ final class CuckooTable {
      * reach of the tags: see {@link #groupsThrough}.
      */
     void addWhereFree(IdSlice slice, long segment) {
+        int tag = tagOf(segment);
+        addAtHome(slice, tag);
+        long[] hashes = slice.present;
+        int crowded = 0;
+        for (int i = 0; i < slice.count; i++) {
+            int home = homeLine(hashes[i]);
+            int other = otherLine(home, fingerprint(hashes[i]));
+            if (counts[other] < Line.ENTRIES) {
+                Line.noteStray(memory, home, fingerprint(hashes[i]));
+                append(other, tag | key(hashes[i]) | Line.STRAY);
+            } else {
+                hashes[crowded++] = hashes[i];
+            }
+        }
+        size += slice.count - crowded;
+        slice.count = crowded;
+    }
+
+    private void addAtHome(IdSlice slice, int tag) {
         long[] hashes = slice.present;
         int crowded = 0;
         for (int i = 0; i < slice.count; i++) {
             long hash = hashes[i];
-            int first = firstLine(hash);
-            int second = otherLine(first, fingerprint(hash));
-            // Which line is emptier can't be predicted, so it is chosen without a branch.
-            int line = first ^ ((first ^ second) & ((counts[second] - counts[first]) >> 31));
-            if (counts[line] < Line.ENTRIES) {
-                append(line, counts[line], entry(hash, segment));
+            int home = homeLine(hash);
+            if (counts[home] < Line.ENTRIES) {
+                append(home, tag | key(hash));
             } else {
                 hashes[crowded++] = hash;
             }
@@ -135,14 +163,77 @@ final class CuckooTable {
     void addRest(IdSlice slice, long segment) {
         addWhereFree(slice, segment);
         for (int i = 0; i < slice.count; i++) {
-            int entry = entry(slice.present[i], segment);
-            int first = firstLine(slice.present[i]);
-            int second = otherLine(first, entry & Line.FINGERPRINT_MASK);
-            if (!displace(first, entry) && !displace(second, entry)) {
-                overflow.add(overflowed(first, second, entry));
-            }
+            addToFull(homeLine(slice.present[i]), tagOf(segment) | key(slice.present[i]));
         }
         size += slice.count;
+    }
+
+    /** Whether it has a spare bit, and the segments before this one have not used any tag twice. */
+    boolean canSplit(long endSegment) {
+        return spareBits > 0 && ((endSegment - 1) >> groupBits) - baseGroup < tags();
+    }
+
+    /**
+     * Makes a table of this one's size for each half of its range, in one pass and with no file. The spare bit that
+     * chooses an entry's half is cleared, and becomes its tag's highest. An entry keeps its line, and strays go home.
+     */
+    List<CuckooTable> split() {
+        CuckooTable[] halves = {emptyHalf(), emptyHalf()};
+        LongArrayList homeless = new LongArrayList(overflow);
+        int[] parted = new int[2 * Line.ENTRIES];
+        for (int line = 0; line < lines; line++) {
+            splitLine(line, halves, parted, homeless);
+        }
+        int halfBit = keyBits() - 1;
+        for (int i = 0; i < homeless.size(); i++) {
+            int entry = (int) homeless.getLong(i);
+            halves[entry >>> halfBit & 1].add((int) (homeless.getLong(i) >>> Integer.SIZE), entry & ~(1 << halfBit));
+        }
+        return List.of(halves);
+    }
+
+    private CuckooTable emptyHalf() {
+        return new CuckooTable(depth + 1, spareBits - 1, lines, groupBits, firstSegment, baseGroup);
+    }
+
+    /** Where an entry goes can't be predicted. So it is written for both halves, and at most one's count moves on. */
+    private void splitLine(int line, CuckooTable[] halves, int[] parted, LongArrayList homeless) {
+        int halfBit = keyBits() - 1;
+        int count = counts[line];
+        int lower = 0;
+        int upper = 0;
+        int strayIndexes = 0;
+        for (int index = 0; index < count; index++) {
+            int entry = Line.get(memory, line, index);
+            int stays = ~entry & Line.STRAY;
+            parted[lower] = entry;
+            parted[Line.ENTRIES + upper] = entry ^ 1 << halfBit;
+            lower += ~entry >>> halfBit & stays;
+            upper += entry >>> halfBit & stays;
+            strayIndexes |= (entry & Line.STRAY) << index;
+        }
+        halves[0].fill(line, parted, 0, lower);
+        halves[1].fill(line, parted, Line.ENTRIES, upper);
+        for (; strayIndexes != 0; strayIndexes &= strayIndexes - 1) {
+            homeless.add(withHome(line, Line.get(memory, line, Integer.numberOfTrailingZeros(strayIndexes))));
+        }
+    }
+
+    private void add(int home, int entry) {
+        if (counts[home] < Line.ENTRIES) {
+            append(home, entry);
+        } else {
+            addToFull(home, entry);
+        }
+        size++;
+    }
+
+    private void fill(int line, int[] entries, int from, int count) {
+        for (int index = 0; index < count; index++) {
+            Line.set(memory, line, index, entries[from + index]);
+        }
+        counts[line] = (byte) count;
+        size += count;
     }
 
     /**
@@ -150,15 +241,14 @@ final class CuckooTable {
      * logged a false duplicate.
      */
     private void remove(long hash, long segment) {
-        int entry = entry(hash, segment);
-        int first = firstLine(hash);
-        int second = otherLine(first, entry & Line.FINGERPRINT_MASK);
-        if (removeFrom(first, entry) || removeFrom(second, entry)) {
+        int entry = tagOf(segment) | key(hash);
+        int home = homeLine(hash);
+        if (removeFrom(home, entry) || removeFrom(otherLine(home, fingerprint(hash)), entry | Line.STRAY)) {
             size--;
             return;
         }
         for (int i = 0; i < overflow.size(); i++) {
-            if (overflow.getLong(i) == overflowed(first, second, entry)) {
+            if (overflow.getLong(i) == overflowed(home, entry)) {
                 overflow.removeLong(i);
                 size--;
                 return;
@@ -166,17 +256,23 @@ final class CuckooTable {
         }
     }
 
-    /** Removes the entries of the groups that end before the segment, which frees their tags. */
+    /** Removes the entries of the groups that end before the segment, which frees their tags. It notes the strays afresh. */
     void removeBefore(long segment) {
         long expired = groupsThrough(segment) - 1;
         if (expired <= 0) {
             return;
         }
         for (int line = 0; line < lines; line++) {
+            Line.forgetStrays(memory, line);
+        }
+        for (int line = 0; line < lines; line++) {
             for (int index = counts[line] - 1; index >= 0; index--) {
-                if (groupOffset(Line.get(memory, line, index)) < expired) {
+                int entry = Line.get(memory, line, index);
+                if (groupOffset(entry) < expired) {
                     removeAt(line, index);
                     size--;
+                } else {
+                    noteIfStray(line, entry);
                 }
             }
         }
@@ -232,6 +328,10 @@ final class CuckooTable {
         return lines;
     }
 
+    int tags() {
+        return Line.TAGS >> spareBits;
+    }
+
     int groupBits() {
         return groupBits;
     }
@@ -240,17 +340,13 @@ final class CuckooTable {
         return memory.byteSize() + counts.length;
     }
 
-    private void searchLine(int line, int fingerprint, long endSegment, Candidates into, int place) {
-        if (Line.hasFingerprint(memory, line, fingerprint)) {
-            addGroups(line, fingerprint, endSegment, into, place);
-        }
-    }
-
-    private void addGroups(int line, int fingerprint, long endSegment, Candidates into, int place) {
-        for (int index = 0; index < Line.ENTRIES; index++) {
-            int entry = Line.get(memory, line, index);
-            if ((entry & Line.FINGERPRINT_MASK) == fingerprint) {
-                addGroup(entry, endSegment, into, place);
+    private void searchLine(int line, int key, long endSegment, Candidates into, int place) {
+        if (Line.hasFingerprint(memory, line, fingerprintOf(key))) {
+            for (int index = 0; index < Line.ENTRIES; index++) {
+                int entry = Line.get(memory, line, index);
+                if (keyOf(entry) == key) {
+                    addGroup(entry, endSegment, into, place);
+                }
             }
         }
     }
@@ -263,15 +359,23 @@ final class CuckooTable {
         }
     }
 
-    /** Copies a spilled line into the one line of memory that is left, and returns where it is. */
-    private int load(CheckedFile from, int line) {
-        MemorySegment.copy(from.read((long) line * Line.BYTES, Line.BYTES), 0, memory, JAVA_BYTE, 0, Line.BYTES);
+    /** Tells where the line is in memory. A spilled one is copied into the one line that is left. */
+    private int load(int line) {
+        if (file == null) {
+            return line;
+        }
+        MemorySegment.copy(file.read((long) line * Line.BYTES, Line.BYTES), 0, memory, JAVA_BYTE, 0, Line.BYTES);
         return 0;
     }
 
-    private void append(int line, int count, int entry) {
-        Line.set(memory, line, count, entry);
-        counts[line] = (byte) (count + 1);
+    private void append(int line, int entry) {
+        Line.set(memory, line, counts[line]++, entry);
+    }
+
+    private void noteIfStray(int line, int entry) {
+        if ((entry & Line.STRAY) != 0) {
+            Line.noteStray(memory, otherLine(line, fingerprintOf(entry)), fingerprintOf(entry));
+        }
     }
 
     private boolean removeFrom(int line, int entry) {
@@ -290,15 +394,33 @@ final class CuckooTable {
         Line.set(memory, line, last, 0);
     }
 
+    /** While no entry of the line can move aside, the newcomer takes the place of one, which then tries its other line. */
+    private void addToFull(int firstLine, int newcomer) {
+        int line = firstLine;
+        int entry = newcomer;
+        for (int kicks = 0; !displace(line, entry); kicks++) {
+            if (kicks == MAX_KICKS) {
+                overflow.add(withHome(line, entry));
+                return;
+            }
+            int resident = Line.get(memory, line, kicks);
+            Line.set(memory, line, kicks, entry);
+            noteIfStray(line, entry);
+            entry = resident ^ Line.STRAY;
+            line = otherLine(line, fingerprintOf(resident));
+        }
+    }
+
     /** Makes room in a full line by moving one of its entries to that entry's other line. */
     private boolean displace(int line, int entry) {
         for (int index = Line.ENTRIES - 1; index >= 0; index--) {
             int resident = Line.get(memory, line, index);
-            int other = otherLine(line, resident & Line.FINGERPRINT_MASK);
-            int count = counts[other];
-            if (count < Line.ENTRIES) {
-                append(other, count, resident);
+            int other = otherLine(line, fingerprintOf(resident));
+            if (counts[other] < Line.ENTRIES) {
+                append(other, resident ^ Line.STRAY);
+                noteIfStray(other, resident ^ Line.STRAY);
                 Line.set(memory, line, index, entry);
+                noteIfStray(line, entry);
                 return true;
             }
         }
@@ -306,20 +428,42 @@ final class CuckooTable {
     }
 
     private int groupOffset(int entry) {
-        return ((entry >>> Line.FINGERPRINT_BITS) - (int) (firstSegment >> groupBits)) & (Line.TAGS - 1);
+        int tag = Integer.reverse(entry << (Integer.SIZE - Line.ENTRY_BITS));
+        return (tag + (int) (baseGroup - (firstSegment >> groupBits))) & (tags() - 1);
     }
 
-    private int entry(long hash, long segment) {
-        return ((int) (segment >> groupBits) & (Line.TAGS - 1)) << Line.FINGERPRINT_BITS | fingerprint(hash);
+    /** As it lies in an entry: reversed, so that its highest bit is next to the spare ones. */
+    private int tagOf(long segment) {
+        int tag = (int) ((segment >> groupBits) - baseGroup) & (tags() - 1);
+        return Integer.reverse(tag) >>> (Integer.SIZE - Line.ENTRY_BITS);
     }
 
-    private int firstLine(long hash) {
-        return lineOf((int) (hash << depth >>> Integer.SIZE));
+    private int key(long hash) {
+        return HashRange.top(hash << depth, spareBits) << Line.FINGERPRINT_BITS | fingerprint(hash);
+    }
+
+    /** What an entry has of its id's hash. */
+    private int keyOf(int entry) {
+        return entry & ((1 << keyBits()) - 1);
+    }
+
+    private int keyBits() {
+        return Line.FINGERPRINT_BITS + spareBits;
+    }
+
+    private int homeLine(long hash) {
+        return lineOf((int) (hash << (depth + spareBits) >>> Integer.SIZE));
+    }
+
+    /** The entry of that line as it would lie at home, beneath its home line. */
+    private long withHome(int line, int entry) {
+        return overflowed(
+                (entry & Line.STRAY) == 0 ? line : otherLine(line, fingerprintOf(entry)), entry & ~Line.STRAY);
     }
 
     /** Applied twice it gives the first line again, so an entry can be moved without its id. */
     private int otherLine(int line, int fingerprint) {
-        int other = lineOf(fingerprint * 0x9E3779B9) - line;
+        int other = lineOf((fingerprint >>> 1) * 0x9E3779B9) - line;
         return other + ((other >> 31) & lines);
     }
 
@@ -328,10 +472,14 @@ final class CuckooTable {
     }
 
     private static int fingerprint(long hash) {
-        return Math.max(1, (int) (hash >>> IdHash.SPARE_BITS) & Line.FINGERPRINT_MASK);
+        return Math.max(2, (int) (hash >>> IdHash.SPARE_BITS) << 1 & Line.FINGERPRINT_MASK);
     }
 
-    private static long overflowed(int first, int second, int entry) {
-        return (long) Math.min(first, second) << Integer.SIZE | entry;
+    private static int fingerprintOf(int entry) {
+        return entry & Line.FINGERPRINT_MASK;
+    }
+
+    private static long overflowed(int home, int entry) {
+        return (long) home << Integer.SIZE | entry;
     }
 }

@@ -6,11 +6,9 @@ import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickIds;
-import clickledger.core.model.ClickRules;
-import clickledger.core.model.ItemStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,15 +25,14 @@ final class EntryLookup implements IdIndex.Lookup {
     private final Segments segments;
     private final IdFinder finder;
 
-    /** Each id's latest valid attempt in the entry, by its place there. */
+    /** By place, the latest valid attempt in the entry of each id whose hash was taken. The others are only staged. */
     private final RowTable latest = new RowTable(0);
 
-    // For each place: where the attempt starts, and for a valid one the place of its click.
+    // For each place: where the attempt starts, its mark, and for a valid one the place of its click.
     private int[] offsets = {};
     private int[] clicks = {};
-
-    /** For each of one probe's ids, its latest valid attempt in the open segment. */
-    private int[] openRows = {};
+    private long[] marks = {};
+    private int count;
 
     private final IntArrayList duplicates = new IntArrayList();
     private final IntArrayList previous = new IntArrayList();
@@ -52,7 +49,7 @@ final class EntryLookup implements IdIndex.Lookup {
     EntryLookup of(AttemptRows attempts, List<IdIndex.Probe> probes, long entryStampMs) {
         bytes = attempts.array();
         stampMs = entryStampMs;
-        int count = 0;
+        count = 0;
         int packedBytes = 0;
         for (IdIndex.Probe probe : probes) {
             count += ((IdProbe) probe).ids.count();
@@ -61,20 +58,12 @@ final class EntryLookup implements IdIndex.Lookup {
         if (packedBytes != attempts.remainingBytes()) {
             throw new IllegalArgumentException("the probes are of other attempts");
         }
-        // A sparse table's probes can be predicted.
-        latest.clear(2 * count);
-        offsets = IntArrays.grow(offsets, count, 0);
-        clicks = IntArrays.grow(clicks, count, 0);
         duplicates.clear();
         previous.clear();
         outlived.clear();
-        int firstPlace = 0;
-        int start = attempts.end();
-        for (IdIndex.Probe each : probes) {
-            IdProbe probe = (IdProbe) each;
-            lookUp(probe, firstPlace, start);
-            firstPlace += probe.ids.count();
-            start += probe.packedBytes;
+        if (count > 0) {
+            layOut(probes, attempts.end());
+            lookUp(probes);
         }
         return this;
     }
@@ -88,7 +77,7 @@ final class EntryLookup implements IdIndex.Lookup {
     public @Nullable KnownClick clickOf(String clickId, @Nullable FiledClick filed) {
         byte[] id = ClickIds.pack(clickId);
         long idHash = hash.of(id, 0);
-        int place = latest.get(idHash, id, 0, bytes, offsets);
+        int place = count == 0 ? RowTable.NO_ROW : placeOf(idHash, id);
         if (place != RowTable.NO_ROW && clicks[place] != STORED) {
             AttemptRows click = new AttemptRows(bytes, offsets[clicks[place]], bytes.length);
             click.next();
@@ -97,30 +86,72 @@ final class EntryLookup implements IdIndex.Lookup {
         return finder.clickOf(idHash, id, stampMs, filed);
     }
 
-    /** For a probe whose attempts come at that place and offset of the entry. */
-    private void lookUp(IdProbe probe, int firstPlace, int start) {
-        IdBatch ids = probe.ids;
-        finder.finish(probe);
-        openRows = IntArrays.grow(openRows, ids.count(), 0);
-        Arrays.fill(openRows, 0, ids.count(), RowTable.NO_ROW);
-        segments.open().findLatest(ids, (index, row) -> openRows[index] = row);
-        for (int index = 0; index < ids.count(); index++) {
-            int place = firstPlace + index;
-            offsets[place] = start + ids.offsets()[index] - ids.offsets()[0];
-            if (ClickRules.validity(probe.eventTimesMs[index], stampMs) != ItemStatus.ACCEPTED) {
-                continue;
+    /** The id's latest valid attempt in the entry. */
+    private int placeOf(long idHash, byte[] id) {
+        int place = latest.get(idHash, id, 0, bytes, offsets);
+        int staged = segments.open().firstRowWith(idHash) - segments.open().rows();
+        return place == RowTable.NO_ROW && staged >= 0 && RowTable.isSameId(id, 0, bytes, offsets[staged])
+                ? staged
+                : place;
+    }
+
+    private void layOut(List<IdIndex.Probe> probes, int entryStart) {
+        offsets = IntArrays.grow(offsets, count, 0);
+        clicks = IntArrays.grow(clicks, count, 0);
+        marks = LongArrays.grow(marks, count, 0);
+        int place = 0;
+        int start = entryStart;
+        for (IdIndex.Probe each : probes) {
+            IdProbe probe = (IdProbe) each;
+            IdBatch ids = probe.ids;
+            finder.finish(probe);
+            for (int index = 0; index < ids.count(); index++, place++) {
+                offsets[place] = start + ids.offsets()[index] - ids.offsets()[0];
+                clicks[place] = place;
+                marks[place] = RowMarks.ofAttempt(ids.hashes()[index], probe.eventTimesMs[index], stampMs);
             }
-            clicks[place] = place;
-            int earlier = latest.put(ids.hashes()[index], place, bytes, offsets);
-            IdProbe.Found rolled = probe.latest(index);
-            if (earlier != RowTable.NO_ROW) {
-                addDuplicate(place, segments.open().rows() + earlier, clicks[earlier]);
-            } else if (openRows[index] != RowTable.NO_ROW) {
-                repeatsOpen(place, openRows[index]);
-            } else if (rolled != null) {
-                repeatsRolled(place, rolled);
+            start += probe.packedBytes;
+        }
+    }
+
+    private void lookUp(List<IdIndex.Probe> probes) {
+        LatestRows.Taken taken = segments.open().stage(marks, count);
+        segments.open().touchRows(taken.rows());
+        latest.clear(2 * taken.places().length);
+        int place = 0;
+        int next = 0;
+        for (IdIndex.Probe each : probes) {
+            IdProbe probe = (IdProbe) each;
+            for (int index = 0; index < probe.ids.count(); index++, place++) {
+                boolean isTaken = next < taken.places().length && taken.places()[next] == place;
+                if (isTaken && isInEntryOrOpen(place, taken.rows()[next++])) {
+                    continue;
+                }
+                IdProbe.Found rolled = probe.latest(index);
+                if (rolled != null && RowMarks.isValidAttempt(marks[place])) {
+                    repeatsRolled(place, rolled);
+                }
             }
         }
+    }
+
+    /** Compares the id of an attempt whose hash was taken by that row, and notes what it repeats. */
+    private boolean isInEntryOrOpen(int place, int firstRow) {
+        SegmentBuffer open = segments.open();
+        long idHash = marks[place] & IdHash.MASK;
+        if (firstRow >= open.rows() && latest.firstRowWith(idHash) == RowTable.NO_ROW) {
+            latest.put(idHash, firstRow - open.rows(), bytes, offsets);
+        }
+        int earlier = latest.put(idHash, place, bytes, offsets);
+        if (earlier != RowTable.NO_ROW) {
+            addDuplicate(place, open.rows() + earlier, clicks[earlier]);
+            return true;
+        }
+        int row = open.latestRow(idHash, bytes, offsets[place]);
+        if (row != RowTable.NO_ROW) {
+            repeatsOpen(place, row);
+        }
+        return row != RowTable.NO_ROW;
     }
 
     private void repeatsOpen(int place, int row) {

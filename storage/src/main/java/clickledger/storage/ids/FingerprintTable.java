@@ -11,22 +11,33 @@ import org.jspecify.annotations.Nullable;
  * Tells which rolled segments may hold an id's latest valid attempt. It is a cache of their locators, and is never saved.
  *
  * <p>It is divided by hash into parts that fit a processor's cache. {@link #update} takes in new segments a part at a
- * time, off the loop. A part grows, shrinks, splits or spills to disk by being built again, aside, from its slice of
- * each locator. So a search waits only while a few entries move, and never for a file of the updater's.
+ * time, off the loop. A part that grows fast is split from its own entries. Otherwise it grows, shrinks or spills to disk
+ * by being built again from its slice of each locator. Both happen aside, so a search waits only while a few entries move, and never for a file of the updater's.
  */
 final class FingerprintTable {
     static final int DEFAULT_MAX_PART_LINES = 12 * 1024;
 
-    private static final int MIN_LINES = PartSize.MIN_LINES;
     private static final int MAX_DEPTH = 16;
 
     // Loads, as shares of all entries: when room is needed, and the most that a sweep or a build may leave.
     private static final double FULL_LOAD = 0.965;
     private static final double SWEPT_LOAD = 0.93;
 
-    // Tags in use: the most after a build, and where a part is built again, well before they run out.
+    /** A part that may split does so sooner, because most strays come after this. */
+    private static final double SPLIT_LOAD = 0.85;
+
+    /** The hash's bits that a part's range and spare bits may take. The rest are needed for a line and a fingerprint. */
+    private static final int MAX_PREFIX_BITS = 12;
+
+    /** The most tags in use after a build. */
     private static final int BUILT_GROUPS = 800;
-    private static final int CROWDED_GROUPS = 900;
+
+    /** A build leaves tags for so many times its segments, which outlasts the room that it leaves for ids. */
+    private static final int TAG_HEADROOM = 4;
+
+    /** The share of its tags at which a part is split or built again. */
+    private static final double CROWDED_TAGS = 0.875;
+
     private static final int EXPIRED_GROUPS = 64;
 
     /**
@@ -40,6 +51,8 @@ final class FingerprintTable {
 
     /** A spilled part keeps room in memory for this fraction of its ids again, whatever the budget. */
     private static final int SPILLED_SHARE = 16;
+
+    private static final int MIN_FRESH_LINES = 16;
 
     /** The rolled segments within the horizon, from number {@code first} on, at a stamp. */
     record Live(long first, List<Segment> segments, long stampMs) {
@@ -226,14 +239,20 @@ final class FingerprintTable {
         long expiredGroups = table.groupsThrough(live.first()) - 1;
         long liveGroups = table.groupsThrough(live.end()) - Math.max(0, expiredGroups);
         boolean full = exceeds(table, coming, FULL_LOAD);
-        if (full || expiredGroups >= Math.min(EXPIRED_GROUPS, liveGroups) || isSpillExpired(part)) {
+        boolean outOfTags = table.groupsThrough(live.end()) > table.tags();
+        if (full || outOfTags || expiredGroups >= Math.min(EXPIRED_GROUPS, liveGroups) || isSpillExpired(part)) {
             sweep(part);
         }
         boolean sparse = part.spilled == null
                 && PartSize.isTooLarge(
                         table.lines(), part.range, table.size() + coming + 2 * (roomIds >> part.range.depth()));
         boolean coarse = table.groupBits() > groupBits() + 1;
-        if ((full && exceeds(table, coming, SWEPT_LOAD)) || sparse || coarse || liveGroups > CROWDED_GROUPS) {
+        boolean outgrown = (full && exceeds(table, coming, SWEPT_LOAD)) || liveGroups > CROWDED_TAGS * table.tags();
+        if ((outgrown || exceeds(table, coming, SPLIT_LOAD)) && maySplit(part, table.size() + coming)) {
+            split(part).forEach(this::update);
+            return;
+        }
+        if (outgrown || sparse || coarse) {
             rebuild(part, part.ids() + coming);
             return;
         }
@@ -252,6 +271,28 @@ final class FingerprintTable {
                 part.end = number + 1;
             }
         }
+    }
+
+    /** Only if a build might take as much memory, so that the table is no larger for it. */
+    private boolean maySplit(Part part, long ids) {
+        CuckooTable table = part.table;
+        return table.canSplit(part.end)
+                && 2 * table.lines() > maxPartLines
+                && memoryBytes + table.memoryBytes() <= budgetBytes
+                && !PartSize.isTooLarge(2 * table.lines(), part.range, ids + (roomIds >> part.range.depth()));
+    }
+
+    private List<Part> split(Part part) {
+        List<CuckooTable> tables = part.table.split();
+        List<Part> halves = List.of(
+                new Part(part.range.half(0), tables.get(0), part.end),
+                new Part(part.range.half(1), tables.get(1), part.end));
+        synchronized (searching) {
+            halves.forEach(this::install);
+            memoryBytes = memoryBytes + part.table.memoryBytes();
+        }
+        part.table.free();
+        return halves;
     }
 
     private void sweep(Part part) {
@@ -297,18 +338,18 @@ final class FingerprintTable {
         if (lines > maxPartLines && range.depth() < MAX_DEPTH) {
             return build(range.half(1), expectedIds / 2, build(range.half(0), expectedIds / 2, usedBytes, into), into);
         }
-        CuckooTable table = new CuckooTable(range.depth(), lines, groupBits(), live.first());
+        CuckooTable table = new CuckooTable(range.depth(), spareBits(range), lines, groupBits(), live.first());
         long leastIds = fill(table, range);
         if (leastIds > entries(lines, SWEPT_LOAD)) {
             table.free();
             return build(range, leastIds + leastIds / 8, usedBytes, into);
         }
-        if (usedBytes + table.memoryBytes() <= budgetBytes || lines <= 4 * MIN_LINES) {
+        if (usedBytes + table.memoryBytes() <= budgetBytes || lines <= 4 * MIN_FRESH_LINES) {
             into.add(new Part(range, table, live.end()));
         } else {
             table.spill(store, Formats.spillName(spills++));
-            int freshLines = Math.max(MIN_LINES, lines / SPILLED_SHARE);
-            into.add(new Part(range, new CuckooTable(range.depth(), freshLines, 0, live.end()), live.end()));
+            int freshLines = Math.max(MIN_FRESH_LINES, lines / SPILLED_SHARE);
+            into.add(new Part(range, new CuckooTable(range.depth(), 0, freshLines, 0, live.end()), live.end()));
             into.getLast().spilled = table;
             into.getLast().spillEnd = live.end();
         }
@@ -346,6 +387,15 @@ final class FingerprintTable {
         for (int i = part.range.firstBucket(depth); i <= part.range.lastBucket(depth); i++) {
             parts[i] = part;
         }
+    }
+
+    private int spareBits(HashRange range) {
+        long tags = TAG_HEADROOM * (live.segments().size() + 1L);
+        int bits = 0;
+        while (Line.TAGS >> (bits + 1) >= tags && range.depth() + bits < MAX_PREFIX_BITS) {
+            bits++;
+        }
+        return bits;
     }
 
     private int groupBits() {

@@ -8,16 +8,22 @@ import java.lang.foreign.MemorySegment;
 
 /**
  * One cache line of a {@link CuckooTable}, by its number. An entry is a 10-bit tag above a 14-bit fingerprint, which is
- * zero only in a free place. The line has the low 16 bits of 21 entries, and then their high bytes.
+ * zero only in a free place. The line has the low 16 bits of 21 entries, and then their high bytes. Its last
+ * byte tells of the entries that have their home here and lie elsewhere: each sets one bit, by its fingerprint.
  */
 final class Line {
     static final int BYTES = 64;
     static final int ENTRIES = 21;
     static final int FINGERPRINT_BITS = 14;
     static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
-    static final int TAGS = 1 << 10;
+    static final int ENTRY_BITS = 24;
+    static final int TAGS = 1 << (ENTRY_BITS - FINGERPRINT_BITS);
+
+    /** A fingerprint's lowest bit is not the hash's: it is set while the entry is away from home. */
+    static final int STRAY = 1;
 
     private static final int HIGH_BYTES = 2 * ENTRIES;
+    private static final int STRAYS = 3 * ENTRIES;
     private static final long EACH_LANE = 0x0001_0001_0001_0001L;
 
     private Line() {}
@@ -37,6 +43,20 @@ final class Line {
         return (borrows & (EACH_LANE << 15)) != 0;
     }
 
+    /** 1 if an entry with this fingerprint may have strayed from the line, and otherwise 0. */
+    static int hasStray(MemorySegment memory, long line, int fingerprint) {
+        return Integer.bitCount(memory.get(JAVA_BYTE, start(line) + STRAYS) & strayBit(fingerprint));
+    }
+
+    static void noteStray(MemorySegment memory, long line, int fingerprint) {
+        long at = start(line) + STRAYS;
+        memory.set(JAVA_BYTE, at, (byte) (memory.get(JAVA_BYTE, at) | strayBit(fingerprint)));
+    }
+
+    static void forgetStrays(MemorySegment memory, long line) {
+        memory.set(JAVA_BYTE, start(line) + STRAYS, (byte) 0);
+    }
+
     static int get(MemorySegment memory, long line, int index) {
         return (memory.get(JAVA_BYTE, start(line) + HIGH_BYTES + index) & 0xFF) << Short.SIZE
                 | (memory.get(JAVA_SHORT_UNALIGNED, start(line) + 2L * index) & 0xFFFF);
@@ -49,6 +69,10 @@ final class Line {
 
     private static long borrows(MemorySegment memory, long at, long pattern) {
         return ((memory.get(JAVA_LONG_UNALIGNED, at) & (FINGERPRINT_MASK * EACH_LANE)) ^ pattern) - EACH_LANE;
+    }
+
+    private static int strayBit(int fingerprint) {
+        return 1 << (fingerprint >> 1 & (Byte.SIZE - 1));
     }
 
     private static long start(long line) {

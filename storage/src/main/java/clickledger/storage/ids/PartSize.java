@@ -5,7 +5,7 @@ package clickledger.storage.ids;
  * again. Steps of 1.4 keep memory under 4 bytes an id, and insert each id about three more times.
  */
 final class PartSize {
-    static final int MIN_LINES = 16;
+    private static final int MIN_LINES = 8;
 
     private static final double GROWTH = 1.4;
 
@@ -16,7 +16,9 @@ final class PartSize {
 
     /** Whether a smaller size would do, with enough to spare that the part need not grow again at once. */
     static boolean isTooLarge(int lines, HashRange range, long ids) {
-        return linesFor(range, ids + ids / 32) < lines;
+        long wanted = ids + ids / 32;
+        // A part that came of a split has a size between two of its own ladder's.
+        return lines * Line.ENTRIES * BUILT_LOAD >= GROWTH * wanted && linesFor(range, wanted) < lines;
     }
 
     /**

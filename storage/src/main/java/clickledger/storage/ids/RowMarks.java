@@ -1,6 +1,8 @@
 package clickledger.storage.ids;
 
 import clickledger.core.clicks.ids.Decision;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.ItemStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +23,15 @@ record RowMarks(long[] marks, int count) implements Locator {
 
     static int kindOf(long mark) {
         return (int) mark & KIND_MASK;
+    }
+
+    static long ofAttempt(long hash, long eventTimeMs, long stampMs) {
+        return hash | (ClickRules.validity(eventTimeMs, stampMs) == ItemStatus.ACCEPTED ? CLICK : INVALID);
+    }
+
+    /** A click or a duplicate: the two kinds whose bits differ. */
+    static boolean isValidAttempt(long mark) {
+        return ((mark ^ mark >> 1) & 1) != 0;
     }
 
     /** For the mark of an attempt. */

@@ -24,6 +24,7 @@ final class RowTable {
 
     private int slotBits;
     private int size;
+    private int firstHiddenRow = Integer.MAX_VALUE;
 
     /** Written so that the compiler keeps the reads that fetch cache lines. */
     @SuppressWarnings("UnusedVariable")
@@ -88,14 +89,46 @@ final class RowTable {
     private void addLikely(long[] hashes, int from, int to, LongArrayList into) {
         touched = touch(hashes, from, to);
         for (int place = from; place < to; place++) {
-            int slot = HashRange.top(hashes[place], slotBits);
-            for (long entry = slots[slot]; entry != 0; entry = slots[slot]) {
-                if ((entry & IdHash.MASK) == hashes[place]) {
-                    into.add((long) place << Integer.SIZE | rowOf(entry));
-                    break;
-                }
-                slot = nextSlot(slot);
+            int row = firstRowWith(hashes[place]);
+            if (row != NO_ROW && row < firstHiddenRow) {
+                into.add((long) place << Integer.SIZE | row);
             }
+        }
+    }
+
+    /** It may be a hidden one. {@link #NO_ROW} if there is none. */
+    int firstRowWith(long hash) {
+        return rowOf(slots[slotOf(hash)]);
+    }
+
+    /** Returns {@link #firstRowWith} as it was. There must be room. */
+    int putIfHashIsNew(long hash, int row) {
+        int slot = slotOf(hash);
+        long first = slots[slot];
+        if (first == 0) {
+            slots[slot] = hash | (row + 1);
+            size++;
+        }
+        return rowOf(first);
+    }
+
+    /** Undoes {@link #putIfHashIsNew}, if that put the row. Nothing that was put later may be left. */
+    void removeIfNewest(long hash, int row) {
+        int slot = slotOf(hash);
+        if (rowOf(slots[slot]) == row) {
+            slots[slot] = 0;
+            size--;
+        }
+    }
+
+    /** Searches by id pass over these rows, whose ids are not there to compare. */
+    void hideRowsFrom(int row) {
+        firstHiddenRow = row;
+    }
+
+    void makeRoomFor(int moreIds) {
+        while (size + moreIds > capacity(slotBits)) {
+            grow();
         }
     }
 
@@ -114,10 +147,20 @@ final class RowTable {
         return (long) Long.BYTES * slots.length;
     }
 
+    private int slotOf(long hash) {
+        int slot = HashRange.top(hash, slotBits);
+        while (slots[slot] != 0 && (slots[slot] & IdHash.MASK) != hash) {
+            slot = nextSlot(slot);
+        }
+        return slot;
+    }
+
     private int slotOf(long hash, byte[] id, int idOffset, byte[] bytes, int[] offsets) {
         int slot = HashRange.top(hash, slotBits);
         for (long entry = slots[slot]; entry != 0; entry = slots[slot]) {
-            if ((entry & IdHash.MASK) == hash && isSameId(id, idOffset, bytes, offsets[rowOf(entry)])) {
+            if ((entry & IdHash.MASK) == hash
+                    && rowOf(entry) < firstHiddenRow
+                    && isSameId(id, idOffset, bytes, offsets[rowOf(entry)])) {
                 break;
             }
             slot = nextSlot(slot);

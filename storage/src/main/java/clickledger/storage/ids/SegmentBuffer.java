@@ -1,11 +1,11 @@
 package clickledger.storage.ids;
 
+import static java.util.Objects.requireNonNull;
+
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
-import clickledger.core.model.ClickRules;
-import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -41,10 +41,7 @@ final class SegmentBuffer {
     private final IntArrayList previous = new IntArrayList();
     private final IntArrayList origins = new IntArrayList();
 
-    /** Each id's latest valid attempt among the first {@link #indexedRows}. On the loop only. */
-    private @Nullable RowTable latest;
-
-    private int indexedRows;
+    private @Nullable LatestRows latest;
     private int newIds;
 
     /** Written so that the compiler keeps the reads that fetch cache lines. */
@@ -77,10 +74,10 @@ final class SegmentBuffer {
         bytes.write(packed, attempts.start(0), attempts.end(count - 1) - attempts.start(0));
         int valid = 0;
         for (int row = 0; row < count; row++) {
-            boolean isValid = ClickRules.validity(attempts.eventTimeMs(row), stampMs) == ItemStatus.ACCEPTED;
+            long mark = RowMarks.ofAttempt(hash.of(packed, attempts.start(row)), attempts.eventTimeMs(row), stampMs);
             offsets[first + row] = attempts.start(row) + shift;
-            marks[first + row] = hash.of(packed, attempts.start(row)) | (isValid ? RowMarks.CLICK : RowMarks.INVALID);
-            valid += isValid ? 1 : 0;
+            marks[first + row] = mark;
+            valid += RowMarks.isValidAttempt(mark) ? 1 : 0;
         }
         newIds += valid;
     }
@@ -109,8 +106,7 @@ final class SegmentBuffer {
     }
 
     boolean isValidAttempt(int row) {
-        int kind = RowMarks.kindOf(marks[row]);
-        return kind == RowMarks.CLICK || kind == RowMarks.DUPLICATE;
+        return RowMarks.isValidAttempt(marks[row]);
     }
 
     boolean haveOneId(int attempt, int other) {
@@ -137,6 +133,17 @@ final class SegmentBuffer {
     /** Gives the latest valid attempt here of each id that has one. On the loop only. */
     void findLatest(IdBatch ids, RowTable.Hits hits) {
         index().findAll(ids, bytes.array(), offsets, hits);
+    }
+
+    /** See {@link LatestRows#stage}. On the loop only. */
+    LatestRows.Taken stage(long[] entryMarks, int count) {
+        index();
+        return requireNonNull(latest).stage(entryMarks, count);
+    }
+
+    /** The first row that has the hash, which may be a staged one, or {@link RowTable#NO_ROW}. On the loop only. */
+    int firstRowWith(long hash) {
+        return index().firstRowWith(hash);
     }
 
     /** Reads what checking these earlier rows will, so that the cache misses overlap. It skips what is no row. */
@@ -223,24 +230,10 @@ final class SegmentBuffer {
     }
 
     private RowTable index() {
-        RowTable table = latest;
-        return table != null && indexedRows == rows ? table : indexNewRows();
-    }
-
-    private RowTable indexNewRows() {
-        RowTable table = latest != null ? latest : new RowTable(marks.length);
-        latest = table;
-        while (indexedRows < rows) {
-            int end = Math.min(rows, indexedRows + AttemptColumns.CAPACITY);
-            touched = table.touch(marks, indexedRows, end);
-            for (int row = indexedRows; row < end; row++) {
-                if (isValidAttempt(row)) {
-                    table.put(marks[row] & IdHash.MASK, row, bytes.array(), offsets);
-                }
-            }
-            indexedRows = end;
+        if (latest == null) {
+            latest = new LatestRows(marks.length);
         }
-        return table;
+        return latest.follow(marks, rows, bytes.array(), offsets);
     }
 
     /** Makes room for the rows, and returns the first. */

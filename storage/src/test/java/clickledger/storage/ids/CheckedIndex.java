@@ -84,6 +84,19 @@ final class CheckedIndex implements AutoCloseable {
         return new Probed(attempts, index.probe(new AttemptRows(AttemptRows.pack(attempts))));
     }
 
+    /** As a leader whose entry is lost. Half of the time another leader's entry, of some of the attempts, comes in its place. */
+    void lookUpAndLose(List<Attempt> attempts) {
+        List<Attempt> others = attempts.subList(attempts.size() / 3, attempts.size());
+        byte[] packed = AttemptRows.pack(others);
+        Repeats repeats = index.lookUp(new AttemptRows(packed), nowMs).repeats();
+        index.lookUp(new AttemptRows(AttemptRows.pack(attempts)), nowMs);
+        checkFind(attempts.getLast().clickId());
+        if (attempts.size() % 2 == 0) {
+            others.forEach(attempt -> apply(attempt, expectedClick(attempt.clickId())));
+            index.appendAttempts(new AttemptRows(packed), nowMs, repeats, (_, _) -> {});
+        }
+    }
+
     List<Decision> append(List<Attempt> attempts) {
         return appendProbed(List.of(probe(attempts)));
     }

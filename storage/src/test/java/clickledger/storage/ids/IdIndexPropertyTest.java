@@ -33,6 +33,12 @@ class IdIndexPropertyTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    void agreesWhileTheTableGrowsFastAndSplits(long seed) throws Exception {
+        run(seed, CheckedIndex.settings(500, PLENTY), 300, 300, 100);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
     void agreesUnderTinyBudgets(long seed) throws Exception {
         run(seed, CheckedIndex.settings(300, seed % 3 * 10_000), 500, 200, 600_000);
     }
@@ -121,6 +127,9 @@ class IdIndexPropertyTest {
             Random random) {
         if (random.nextInt(4) == 0) {
             waiting.add(checked.probe(traffic.batch(1 + random.nextInt(maxBatch), checked.nowMs)));
+        }
+        if (!waiting.isEmpty() && random.nextInt(5) == 0) {
+            checked.lookUpAndLose(waiting.getLast().attempts());
         }
         if (!waiting.isEmpty() && random.nextInt(3) == 0) {
             waiting.get(random.nextInt(waiting.size())).probe().reads().forEach(Runnable::run);

@@ -212,6 +212,24 @@ class SegmentedIdIndexTest {
     }
 
     @Test
+    void aTableThatGrowsFastReadsNoOldLocator() throws Exception {
+        for (int segment = 0; segment < 8; segment++) {
+            appendNew(1000);
+            checked.checkpoint();
+        }
+        long tableBytes = checked.index.tableBytes();
+        byte[] first = checked.files.bytes(Formats.locatorName(0));
+        first[first.length / 2] ^= 1;
+        for (int segment = 0; segment < 60; segment++) {
+            appendNew(1000);
+            checked.checkpoint();
+        }
+        first[first.length / 2] ^= 1;
+        assertTrue(checked.index.tableBytes() > 4 * tableBytes);
+        checked.checkAllIds();
+    }
+
+    @Test
     void idsThatAreRepeatedInEverySegmentKeepOneEntryEach() throws Exception {
         List<Attempt> attempts = appendNew(1000);
         checked.checkpoint();
