@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -90,15 +91,20 @@ public final class ClickLedgerClient implements AutoCloseable {
      * request is refused for good, as it is with a wrong token.
      */
     public CompletableFuture<BatchResult> send(Batch batch) {
+        return send(batch, _ -> {});
+    }
+
+    /** The same, and tells of each request that was answered, on an I/O thread. */
+    public CompletableFuture<BatchResult> send(Batch batch, Consumer<Try> onTry) {
         if (batch.size() == 0) {
             return CompletableFuture.completedFuture(new BatchResult(List.of(), 0));
         }
         SendBuffer.Room room = buffer.reserve(batch.body.length);
-        return releaseAfter(deliver(batch), room);
+        return releaseAfter(start(new Delivery(nodes, batch, writeTimeout, onTry)), room);
     }
 
     private CompletableFuture<BatchResult> deliver(Batch batch) {
-        return start(new Delivery(nodes, batch, writeTimeout));
+        return start(new Delivery(nodes, batch, writeTimeout, _ -> {}));
     }
 
     private <T> CompletableFuture<T> start(Retried<T> request) {

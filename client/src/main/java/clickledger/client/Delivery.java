@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -17,13 +18,16 @@ final class Delivery extends Retried<BatchResult> {
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(7);
 
     private final Batch batch;
+    private final Consumer<Try> onTry;
     private final Outcome[] outcomes;
     private int[] unconfirmed;
     private int requests;
+    private long sentNs;
 
-    Delivery(Nodes nodes, Batch batch, Duration timeout) {
+    Delivery(Nodes nodes, Batch batch, Duration timeout, Consumer<Try> onTry) {
         super(nodes, timeout);
         this.batch = batch;
+        this.onTry = onTry;
         this.outcomes = new Outcome[batch.size()];
         this.unconfirmed = new int[batch.size()];
         Arrays.setAll(unconfirmed, position -> position);
@@ -32,6 +36,7 @@ final class Delivery extends Retried<BatchResult> {
     @Override
     ApiRequest nextRequest() {
         requests++;
+        sentNs = System.nanoTime();
         return new ApiRequest(
                 "POST", batch.kind.path, "application/x-ndjson", batch.bodyOf(unconfirmed), ANSWER_TIMEOUT, true);
     }
@@ -39,6 +44,7 @@ final class Delivery extends Retried<BatchResult> {
     @Override
     boolean settle(@Nullable Response response, @Nullable Throwable failure, boolean lastTry) {
         if (response != null) {
+            onTry.accept(new Try(response.status(), unconfirmed.length, System.nanoTime() - sentNs));
             read(response);
         } else if (failure != null) {
             setAll(new Outcome(Status.RETRY, "unknown", failure.getMessage()));

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -70,6 +71,23 @@ class ClickLedgerClientTest {
             assertThat(node.received)
                     .map(Received::clickIds)
                     .containsExactly(List.of("a", "b", "c", "d"), List.of("b", "d"), List.of("b", "d"));
+        }
+    }
+
+    @Test
+    void tellsOfEachTryWithItsStatusAndItems() throws IOException {
+        Answer half = new Answer(429, "{\"results\": [{\"index\": 1, \"status\": \"retry\", \"code\": \"overloaded\"}]}");
+        Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+        batch.addJson(new byte[] {'{', '}'}, 0, 2);
+        batch.addJson(new byte[] {'{', '}'}, 0, 2);
+        List<Try> tries = new CopyOnWriteArrayList<>();
+        try (StubNode node = StubNode.answering(half, ALL_ACCEPTED);
+                ClickLedgerClient client = ClickLedgerClient.to(node.url()).open()) {
+            long startNs = System.nanoTime();
+            client.send(batch.build(), tries::add).join();
+
+            assertThat(tries).map(each -> each.items() + " got " + each.status()).containsExactly("2 got 429", "1 got 200");
+            assertThat(tries.stream().mapToLong(Try::elapsedNs).sum()).isBetween(1L, System.nanoTime() - startNs);
         }
     }
 

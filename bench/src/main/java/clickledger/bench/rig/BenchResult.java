@@ -32,6 +32,9 @@ record BenchResult(
         @Nullable Double p50Ms,
         @Nullable Double p99Ms,
         @Nullable Double p999Ms,
+        long refusedPerSecond,
+        @Nullable Double takenP99Ms,
+        @Nullable Double refusedP99Ms,
         long longestGapMs,
         @Nullable Double freshnessP99Ms,
         @Nullable Double readP99Ms,
@@ -84,6 +87,9 @@ record BenchResult(
                 worst(phases, PhaseReport::confirmation, Percentiles::p50Ms),
                 p99Ms,
                 worst(phases, PhaseReport::confirmation, Percentiles::p999Ms),
+                Math.round(phases.stream().mapToLong(PhaseReport::refusedAttempts).sum() / usage.seconds()),
+                worst(phases, PhaseReport::takenTries, Percentiles::p99Ms),
+                worst(phases, PhaseReport::refusedTries, Percentiles::p99Ms),
                 Math.round(phases.stream()
                         .mapToDouble(PhaseReport::longestGapMs)
                         .max()

@@ -7,6 +7,7 @@ import clickledger.bench.run.Progress;
 import clickledger.bench.run.Target;
 import clickledger.bench.traffic.Mix;
 import clickledger.bench.traffic.Population;
+import clickledger.bench.traffic.RequestShape;
 import clickledger.bench.traffic.Scenario;
 import clickledger.bench.traffic.Schedule;
 import clickledger.bench.traffic.Stretch;
@@ -34,7 +35,7 @@ final class LoadOptions {
     private static final double SECONDS_UNDER_WAY = 0.3;
     private static final int READ_CONNECTIONS = 512;
     private static final int SPARE_FILES = 256;
-    private static final int REAL_CLOCK_BUFFER_BYTES = 256 << 20;
+    private static final int MAX_BUFFER_MIB = 2_047;
     private static final Duration MAX_HISTORY_RUN = Duration.ofMinutes(50);
     private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(3);
 
@@ -109,6 +110,18 @@ final class LoadOptions {
 
     @Option(names = "--request-size", paramLabel = "N", description = "Attempts in a request (100).")
     int requestSize = 100;
+
+    @Option(names = "--mixed-sizes", description = "Requests hold from one attempt up, and --request-size on average.")
+    boolean mixedSizes;
+
+    @Option(names = "--uneven", description = "On the real clock, requests come at random moments, at the same mean rate.")
+    boolean uneven;
+
+    @Option(
+            names = "--buffer",
+            paramLabel = "MIB",
+            description = "On the real clock, sending waits while this much is unconfirmed (${DEFAULT-VALUE}).")
+    int bufferMib = 256;
 
     @Option(
             names = "--connections",
@@ -199,6 +212,9 @@ final class LoadOptions {
         if (chosen == Scenario.OLD_VERDICTS && !manualClock) {
             throw new IllegalArgumentException("the scenario " + chosen + " needs a cluster with a manual clock");
         }
+        if (bufferMib < 1 || bufferMib > MAX_BUFFER_MIB) {
+            throw new IllegalArgumentException("--buffer must be from 1 to " + MAX_BUFFER_MIB + " MiB");
+        }
         Duration length = duration == null ? chosen.defaultDuration() : duration;
         Mix made = clicksOnly ? mix.mix(peak(), clickShards).withVoided(0) : mix.mix(peak(), clickShards);
         List<Stretch> stretches = new ArrayList<>(manualClock ? List.of() : Scenario.warmUp(peak(), warmUp, made));
@@ -216,7 +232,7 @@ final class LoadOptions {
                 Population.atScale(scale, skew),
                 new Schedule(stretches),
                 chosen.voidDelaysMs(length),
-                new LoadPlan.Sending(new TrafficFormat(ids, times), requestSize, senders(manualClock), part - 1, parts),
+                new LoadPlan.Sending(new TrafficFormat(ids, times), new RequestShape(requestSize, mixedSizes, uneven), senders(manualClock), part - 1, parts),
                 reads,
                 checkedAdvertisers);
     }
@@ -231,7 +247,7 @@ final class LoadOptions {
         // A manual clock is closed loop, and this buffer is its window: up to 200 requests of about 200 bytes a click.
         int widestBytes = Math.clamp(cluster.urls().size() * 3L, 16, 256) << 20;
         int bufferBytes =
-                manualClock ? Math.clamp(200L * 200 * requestSize, 1 << 20, widestBytes) : REAL_CLOCK_BUFFER_BYTES;
+                manualClock ? Math.clamp(200L * 200 * requestSize, 1 << 20, widestBytes) : bufferMib << 20;
         return cluster.client()
                 .ioThreads(ioThreads(manualClock))
                 .connections(connections == null ? 0 : connections, maxConnections)

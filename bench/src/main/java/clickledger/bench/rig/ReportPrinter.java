@@ -34,6 +34,10 @@ record ReportPrinter(Output output) {
                 "  rate         %,.0f attempts/s; %,d unconfirmed at the end; %,d requests resent; longest gap %,.0f ms",
                 phase.confirmedPerSecond(), phase.backlog(), phase.resentRequests(), phase.longestGapMs());
         print("confirmation", phase.confirmation(), "");
+        if (phase.refusedAttempts() > 0) {
+            print("tries taken", phase.takenTries(), "");
+            print("tries refused", phase.refusedTries(), " (" + Math.round(phase.refusedAttempts() / phase.seconds()) + " attempts/s)");
+        }
         print("verdicts", phase.verdictConfirmation(), " (" + Math.round(phase.verdicts() / phase.seconds()) + "/s)");
         print("freshness", phase.freshness(), "");
         print("watermark lag", phase.watermarkLag(), "");

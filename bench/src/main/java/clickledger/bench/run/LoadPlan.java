@@ -1,6 +1,7 @@
 package clickledger.bench.run;
 
 import clickledger.bench.traffic.Population;
+import clickledger.bench.traffic.RequestShape;
 import clickledger.bench.traffic.Schedule;
 import clickledger.bench.traffic.TrafficFormat;
 import java.time.Instant;
@@ -25,11 +26,8 @@ public record LoadPlan(
         int checkedAdvertisers) {
 
     /** Part {@code part} of {@code parts}, from 0, sends that share of the requests. Part 0 also does all the rest. */
-    public record Sending(TrafficFormat format, int requestSize, int threads, int part, int parts) {
+    public record Sending(TrafficFormat format, RequestShape shape, int threads, int part, int parts) {
         public Sending {
-            if (requestSize < 1 || requestSize > 10_000) {
-                throw new IllegalArgumentException("a request holds 1 to 10,000 attempts");
-            }
             if (threads < 1 || part < 0 || part >= parts) {
                 throw new IllegalArgumentException("threads and parts are counted from 1");
             }

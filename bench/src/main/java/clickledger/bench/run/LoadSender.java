@@ -1,5 +1,6 @@
 package clickledger.bench.run;
 
+import clickledger.bench.traffic.RequestShape;
 import clickledger.bench.traffic.Traffic;
 import clickledger.bench.traffic.TrafficWriter;
 import clickledger.client.Batch;
@@ -7,6 +8,7 @@ import clickledger.client.BatchResult;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
+import clickledger.client.Try;
 import clickledger.client.http.Callbacks;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -33,29 +35,31 @@ final class LoadSender {
     }
 
     /**
-     * Has the crew send this part's share of a range of attempts. Requests are taken in order, and one that is taken is
+     * Has the crew send this part's share of a range of attempts. Blocks are taken in order, and one that is taken is
      * sent, so stopping leaves no holes.
      *
      * @param dueNs when the request that ends with an attempt is due
      * @return gives, once the crew is done, the index up to which attempts were sent
      */
     LongSupplier startAttempts(Crew crew, long from, long to, LongUnaryOperator dueNs, BooleanSupplier goOn) {
-        long stride = (long) sending.requestSize() * sending.parts();
-        AtomicLong next = new AtomicLong(from + (long) sending.requestSize() * sending.part());
+        long block = sending.shape().blockAttempts();
+        long stride = block * sending.parts();
+        AtomicLong next = new AtomicLong(from + block * sending.part());
         for (int thread = 0; thread < sending.threads(); thread++) {
             crew.start("clicks-" + thread, () -> {
                 TrafficWriter writer = new TrafficWriter(traffic, sending.format());
                 Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
                 while (goOn.getAsBoolean() && !failed()) {
                     long first = next.getAndAdd(stride);
-                    long end = Math.min(to, first + sending.requestSize());
                     if (first >= to) {
                         return;
                     }
-                    for (long index = first; index < end; index++) {
-                        writer.addAttempt(index, batch);
+                    for (RequestShape.Request request : sending.shape().cut(first, Math.min(to, first + block))) {
+                        for (long index = request.first(); index < request.end(); index++) {
+                            writer.addAttempt(index, batch);
+                        }
+                        sendAttempts(batch.build(), request.end() - 1, request.dueNs(dueNs));
                     }
-                    sendAttempts(batch.build(), end - 1, dueNs.applyAsLong(end - 1));
                 }
             });
         }
@@ -65,7 +69,7 @@ final class LoadSender {
     private void sendAttempts(Batch batch, long lastIndex, long dueNs) {
         String phase = traffic.schedule().stretchOf(lastIndex).phase();
         Pace.sleepUntilTick(dueNs);
-        send(batch, result -> meter.attemptsConfirmed(phase, dueNs, result));
+        send(batch, meter::tried, result -> meter.attemptsConfirmed(phase, dueNs, result));
     }
 
     /** Sends now the verdicts that are due from one offset to another. */
@@ -76,22 +80,22 @@ final class LoadSender {
         Runnable flush = () -> {
             if (batch.size() > 0 && !failed()) {
                 long dueNs = requestDueNs.getAsLong();
-                send(batch.build(), result -> meter.verdictsConfirmed(phase, dueNs, result));
+                send(batch.build(), _ -> {}, result -> meter.verdictsConfirmed(phase, dueNs, result));
             }
         };
         traffic.fraud().forEachDue(fromMs, toMs, (index, fraud, retraction) -> {
             if (!failed()) {
                 writer.addVerdict(index, fraud, retraction, batch);
             }
-            if (batch.size() == sending.requestSize()) {
+            if (batch.size() == sending.shape().size()) {
                 flush.run();
             }
         });
         flush.run();
     }
 
-    private void send(Batch batch, Consumer<BatchResult> onConfirmed) {
-        failWith(client.send(batch).thenAccept(result -> {
+    private void send(Batch batch, Consumer<Try> onTry, Consumer<BatchResult> onConfirmed) {
+        failWith(client.send(batch, onTry).thenAccept(result -> {
             result.outcomes().forEach(LoadSender::requireConfirmed);
             onConfirmed.accept(result);
         }));

@@ -2,6 +2,7 @@ package clickledger.bench.run;
 
 import clickledger.client.BatchResult;
 import clickledger.client.Outcome;
+import clickledger.client.Try;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** Gathers a run's measurements by phase. A time belongs to the phase in which its request was due. Thread-safe. */
 final class Meter {
     private static final int SIGNIFICANT_DIGITS = 3;
+    private static final int OK = 200;
+    private static final int TOO_MANY_REQUESTS = 429;
 
     enum Timing {
         CONFIRMATION,
+        TAKEN_TRY,
+        REFUSED_TRY,
         VERDICT_CONFIRMATION,
         FRESHNESS,
         WATERMARK_LAG,
@@ -38,6 +43,7 @@ final class Meter {
         long backlog;
         long verdicts;
         long resentRequests;
+        long refusedAttempts;
         long failedReads;
         long longestGapNs;
 
@@ -70,6 +76,15 @@ final class Meter {
         duplicates += result.count(Outcome.Status.DUPLICATE);
         if (current != null) {
             current.confirmed += result.outcomes().size();
+        }
+    }
+
+    /** A try belongs to the phase in which it is answered, since under overload it may have been due long before. */
+    synchronized void tried(Try answered) {
+        boolean refused = answered.status() == TOO_MANY_REQUESTS;
+        if (current != null && (refused || answered.status() == OK)) {
+            current.of(refused ? Timing.REFUSED_TRY : Timing.TAKEN_TRY).recordValue(answered.elapsedNs() / 1000);
+            current.refusedAttempts += refused ? answered.items() : 0;
         }
     }
 
@@ -119,6 +134,9 @@ final class Meter {
                 phase.verdicts,
                 phase.resentRequests,
                 Percentiles.ofMicros(phase.of(Timing.CONFIRMATION)),
+                phase.refusedAttempts,
+                Percentiles.ofMicros(phase.of(Timing.TAKEN_TRY)),
+                Percentiles.ofMicros(phase.of(Timing.REFUSED_TRY)),
                 phase.longestGapNs / 1e6,
                 Percentiles.ofMicros(phase.of(Timing.VERDICT_CONFIRMATION)),
                 Percentiles.ofMicros(phase.of(Timing.FRESHNESS)),

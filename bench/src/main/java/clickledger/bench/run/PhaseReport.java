@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param confirmed attempts confirmed during the phase, whenever they were due
  * @param backlog attempts that were due but not confirmed when it ended
  * @param confirmation from when a request was due until its last attempt was confirmed
+ * @param refusedAttempts in requests that were answered 429, as often as they were
+ * @param takenTries from sending one HTTP request of attempts until its 200
+ * @param refusedTries the same, until a 429
  * @param longestGapMs the longest time in which a request was due and none was completed
  * @param freshness from when a probe click was sent until a dashboard showed it
  * @param reads from when a dashboard read was due until it was answered
@@ -21,6 +24,9 @@ public record PhaseReport(
         long verdicts,
         long resentRequests,
         @Nullable Percentiles confirmation,
+        long refusedAttempts,
+        @Nullable Percentiles takenTries,
+        @Nullable Percentiles refusedTries,
         double longestGapMs,
         @Nullable Percentiles verdictConfirmation,
         @Nullable Percentiles freshness,
