@@ -76,7 +76,8 @@ class ClickLedgerClientTest {
 
     @Test
     void tellsOfEachTryWithItsStatusAndItems() throws IOException {
-        Answer half = new Answer(429, "{\"results\": [{\"index\": 1, \"status\": \"retry\", \"code\": \"overloaded\"}]}");
+        Answer half =
+                new Answer(429, "{\"results\": [{\"index\": 1, \"status\": \"retry\", \"code\": \"overloaded\"}]}");
         Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
         batch.addJson(new byte[] {'{', '}'}, 0, 2);
         batch.addJson(new byte[] {'{', '}'}, 0, 2);
@@ -86,7 +87,9 @@ class ClickLedgerClientTest {
             long startNs = System.nanoTime();
             client.send(batch.build(), tries::add).join();
 
-            assertThat(tries).map(each -> each.items() + " got " + each.status()).containsExactly("2 got 429", "1 got 200");
+            assertThat(tries)
+                    .map(each -> each.items() + " got " + each.status())
+                    .containsExactly("2 got 429", "1 got 200");
             assertThat(tries.stream().mapToLong(Try::elapsedNs).sum()).isBetween(1L, System.nanoTime() - startNs);
         }
     }

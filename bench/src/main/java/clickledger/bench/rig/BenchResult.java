@@ -87,7 +87,8 @@ record BenchResult(
                 worst(phases, PhaseReport::confirmation, Percentiles::p50Ms),
                 p99Ms,
                 worst(phases, PhaseReport::confirmation, Percentiles::p999Ms),
-                Math.round(phases.stream().mapToLong(PhaseReport::refusedAttempts).sum() / usage.seconds()),
+                Math.round(
+                        phases.stream().mapToLong(PhaseReport::refusedAttempts).sum() / usage.seconds()),
                 worst(phases, PhaseReport::takenTries, Percentiles::p99Ms),
                 worst(phases, PhaseReport::refusedTries, Percentiles::p99Ms),
                 Math.round(phases.stream()

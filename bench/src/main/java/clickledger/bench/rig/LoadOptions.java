@@ -114,7 +114,9 @@ final class LoadOptions {
     @Option(names = "--mixed-sizes", description = "Requests hold from one attempt up, and --request-size on average.")
     boolean mixedSizes;
 
-    @Option(names = "--uneven", description = "On the real clock, requests come at random moments, at the same mean rate.")
+    @Option(
+            names = "--uneven",
+            description = "On the real clock, requests come at random moments, at the same mean rate.")
     boolean uneven;
 
     @Option(
@@ -232,7 +234,12 @@ final class LoadOptions {
                 Population.atScale(scale, skew),
                 new Schedule(stretches),
                 chosen.voidDelaysMs(length),
-                new LoadPlan.Sending(new TrafficFormat(ids, times), new RequestShape(requestSize, mixedSizes, uneven), senders(manualClock), part - 1, parts),
+                new LoadPlan.Sending(
+                        new TrafficFormat(ids, times),
+                        new RequestShape(requestSize, mixedSizes, uneven),
+                        senders(manualClock),
+                        part - 1,
+                        parts),
                 reads,
                 checkedAdvertisers);
     }
@@ -246,8 +253,7 @@ final class LoadOptions {
         }
         // A manual clock is closed loop, and this buffer is its window: up to 200 requests of about 200 bytes a click.
         int widestBytes = Math.clamp(cluster.urls().size() * 3L, 16, 256) << 20;
-        int bufferBytes =
-                manualClock ? Math.clamp(200L * 200 * requestSize, 1 << 20, widestBytes) : bufferMib << 20;
+        int bufferBytes = manualClock ? Math.clamp(200L * 200 * requestSize, 1 << 20, widestBytes) : bufferMib << 20;
         return cluster.client()
                 .ioThreads(ioThreads(manualClock))
                 .connections(connections == null ? 0 : connections, maxConnections)

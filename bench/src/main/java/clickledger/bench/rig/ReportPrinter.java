@@ -36,7 +36,10 @@ record ReportPrinter(Output output) {
         print("confirmation", phase.confirmation(), "");
         if (phase.refusedAttempts() > 0) {
             print("tries taken", phase.takenTries(), "");
-            print("tries refused", phase.refusedTries(), " (" + Math.round(phase.refusedAttempts() / phase.seconds()) + " attempts/s)");
+            print(
+                    "tries refused",
+                    phase.refusedTries(),
+                    " (" + Math.round(phase.refusedAttempts() / phase.seconds()) + " attempts/s)");
         }
         print("verdicts", phase.verdictConfirmation(), " (" + Math.round(phase.verdicts() / phase.seconds()) + "/s)");
         print("freshness", phase.freshness(), "");

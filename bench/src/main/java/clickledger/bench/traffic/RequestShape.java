@@ -54,7 +54,8 @@ public record RequestShape(int size, boolean mixed, boolean uneven) {
             Arrays.setAll(moments, i -> MOMENTS.between(from + i, from, to));
             Arrays.sort(moments);
             for (int i = 0; i < moments.length; i++) {
-                requests.set(i, new Request(requests.get(i).first(), requests.get(i).end(), moments[i]));
+                requests.set(
+                        i, new Request(requests.get(i).first(), requests.get(i).end(), moments[i]));
             }
         }
         return requests;

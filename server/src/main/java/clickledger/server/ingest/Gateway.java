@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** The routes that take clicks and verdicts. */
 public final class Gateway {
     private static final int MAX_BODY_BYTES = 16 << 20;
-    /** What a node may have under way to one shard: a few tenths of a second at full speed. */
-    private static final int MAX_CLICKS_PER_SHARD = 1 << 17;
+    /** What a node may have under way to one shard, unless its {@link ItemLimit} finds another figure. */
+    private static final int USUAL_CLICKS_PER_SHARD = 1 << 17;
 
-    private static final int MAX_VERDICTS_PER_SHARD = 1 << 15;
+    private static final int USUAL_VERDICTS_PER_SHARD = 1 << 15;
 
     private static final int SHORTEST_BEAT_MS = 10;
     private static final int LONGEST_BEAT_MS = 50;
@@ -53,8 +53,8 @@ public final class Gateway {
 
     public Gateway(ClusterSpec spec, Shards shards, Transport transport, PrometheusRegistry metrics) {
         currency = spec.currency();
-        clicks = new Intake<>(spec, shards, ClickPart::join, MAX_CLICKS_PER_SHARD, false);
-        verdicts = new Intake<>(spec, shards, VerdictPart::join, MAX_VERDICTS_PER_SHARD, true);
+        clicks = new Intake<>(spec, shards, ClickPart::join, USUAL_CLICKS_PER_SHARD, false);
+        verdicts = new Intake<>(spec, shards, VerdictPart::join, USUAL_VERDICTS_PER_SHARD, true);
         clickCounts = new ItemCounts(metrics, "attempts", clicks::unansweredItems);
         verdictCounts = new ItemCounts(metrics, "verdicts", verdicts::unansweredItems);
         transport.serve(

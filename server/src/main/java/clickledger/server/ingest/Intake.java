@@ -28,11 +28,11 @@ final class Intake<P extends Part> {
             ClusterSpec spec,
             Shards shards,
             Function<List<P>, Request<Stored>> join,
-            int maxItemsPerShard,
+            int usualItemsPerShard,
             boolean countsPending) {
         this.countsPending = countsPending;
         queues = spec.shards(ShardId.Kind.CLICK).stream()
-                .map(shard -> new ShardQueue<>(shards, shard, join, maxItemsPerShard))
+                .map(shard -> new ShardQueue<>(shards, shard, join, usualItemsPerShard))
                 .toList();
         coalescer = new RequestCoalescer<>(queues);
     }
@@ -80,6 +80,7 @@ final class Intake<P extends Part> {
 
     private Problem counted(Problem refusal) {
         refusedRequests.increment();
+        queues.forEach(ShardQueue::noteRefusal);
         refusedNs = System.nanoTime();
         return refusal;
     }

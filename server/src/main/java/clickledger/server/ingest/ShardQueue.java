@@ -29,11 +29,11 @@ final class ShardQueue<P extends Part> {
     private final AtomicInteger unansweredItems = new AtomicInteger();
     private volatile long progressNs = System.nanoTime();
 
-    ShardQueue(Shards shards, ShardId shard, Function<List<P>, Request<Stored>> join, int maxItems) {
+    ShardQueue(Shards shards, ShardId shard, Function<List<P>, Request<Stored>> join, int usualItems) {
         this.shards = shards;
         this.shard = shard;
         this.join = join;
-        limit = new ItemLimit(maxItems);
+        limit = new ItemLimit(usualItems);
     }
 
     int unansweredItems() {
@@ -42,6 +42,11 @@ final class ShardQueue<P extends Part> {
 
     boolean isFull() {
         return unansweredItems.get() >= limit.items();
+    }
+
+    /** The node has refused a request, for the sake of any shard. */
+    void noteRefusal() {
+        limit.refused();
     }
 
     boolean isStalled() {
