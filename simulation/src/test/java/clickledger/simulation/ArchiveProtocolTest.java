@@ -308,6 +308,24 @@ class ArchiveProtocolTest {
         assertThat(members).allMatch(member -> member.disk().has(file));
     }
 
+    /** An operator who saw it serve could take the next holder's disk away, and the log can't give the file again. */
+    @Test
+    void aReplicaThatStartsServesOnlyOnceItHasTheCarriedFiles() {
+        Member writer = world.group(SHARD).on(leader().id() % 3 + 1);
+        Member late = world.group(SHARD).on(writer.node().id() % 3 + 1);
+        FileRef file = carriedBy(writer);
+        cannotFetch.add(late.node().id());
+        inspector.ask(SHARD, keep(file, writer));
+
+        late.node().crash();
+        late.node().start();
+        assertThat(scheduler.runUntil(late::serving, 20_000)).isFalse();
+
+        cannotFetch.clear();
+        assertThat(scheduler.runUntil(late::serving, 20_000)).isTrue();
+        assertThat(late.disk().has(file)).isTrue();
+    }
+
     private static boolean names(Member member, FileRef file) {
         Checkpoint checkpoint = member.disk().checkpoint();
         return checkpoint != null && checkpoint.files().contains(file);

@@ -16,6 +16,11 @@ public abstract class ForwardingReplica implements Replica {
     }
 
     @Override
+    public boolean awaitsFiles() {
+        return real.awaitsFiles();
+    }
+
+    @Override
     public boolean isCongested() {
         return real.isCongested();
     }

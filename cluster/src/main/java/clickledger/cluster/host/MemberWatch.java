@@ -78,12 +78,12 @@ final class MemberWatch {
         }
     }
 
-    /** It has caught up once it has applied what a leader had committed within the last second or so. */
+    /** It has caught up once it has applied what a leader had committed within the last second or so, and has those entries' files. */
     private void checkCaughtUp(ReplicaRun run) {
         Admission known = admission;
         if (known != null && services.nowMs() - known.atMs() > 2 * SECOND_MS) {
             admission = null;
-        } else if (run.isLeading() || (known != null && run.isOpen() && run.appliedIndex() >= known.commitIndex())) {
+        } else if ((run.isLeading() || (known != null && run.isOpen() && run.appliedIndex() >= known.commitIndex())) && !run.awaitsFiles()) {
             admission = null;
             run.setCaughtUp();
             keeper.trust.caughtUp();
@@ -163,8 +163,7 @@ final class MemberWatch {
                 && services.peers().trustedNowMs(member.status().voterNodes()).isEmpty()) {
             return "its clock is not within 2 s of a majority's";
         }
-        boolean ready =
-                run != null && run.isOpen() && (run.isLeading() || member.backlogBytes() < MAX_FIT_BACKLOG_BYTES);
+        boolean ready = run != null && run.isOpen() && (run.hasCaughtUp() || !run.awaitsFiles()) && (run.isLeading() || member.backlogBytes() < MAX_FIT_BACKLOG_BYTES);
         return ready ? null : "it is still catching up";
     }
 

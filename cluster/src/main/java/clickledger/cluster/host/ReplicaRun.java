@@ -131,6 +131,11 @@ final class ReplicaRun implements StateMachine {
         return replica != null && !loop.isStopped();
     }
 
+    boolean awaitsFiles() {
+        Replica open = replica;
+        return open != null && open.awaitsFiles();
+    }
+
     boolean hasCaughtUp() {
         return caughtUp;
     }

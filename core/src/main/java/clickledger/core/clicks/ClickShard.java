@@ -119,6 +119,11 @@ public final class ClickShard implements Replica {
     }
 
     @Override
+    public boolean awaitsFiles() {
+        return state.archive.awaitsCarriedFiles();
+    }
+
+    @Override
     public void leadershipChanged(boolean leading) {
         state.machine.sums().lead(leading);
         leader.lead(leading);

@@ -48,6 +48,14 @@ public interface Replica {
         return false;
     }
 
+    /**
+     * Whether it has yet to fetch a file that its entries name, and that the log can't give again. Until it has, the host
+     * doesn't call it caught up, or the last other copy could be lost next. For any thread.
+     */
+    default boolean awaitsFiles() {
+        return false;
+    }
+
     /** Called with true once this replica leads and has applied every entry of earlier terms. */
     void leadershipChanged(boolean leading);
 

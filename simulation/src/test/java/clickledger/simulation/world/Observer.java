@@ -69,6 +69,11 @@ final class Observer implements Replica {
     }
 
     @Override
+    public boolean awaitsFiles() {
+        return replica.awaitsFiles();
+    }
+
+    @Override
     public boolean isCongested() {
         return replica.isCongested() || program.node().appliesLate();
     }

@@ -87,6 +87,11 @@ public final class Archive {
         carried.apply(entry, catalog.rolledCount());
     }
 
+    /** For any thread. */
+    public boolean awaitsCarriedFiles() {
+        return carried.isAwaiting();
+    }
+
     public void leadershipChanged(boolean leading) {
         if (lister != null) {
             lister.stop();

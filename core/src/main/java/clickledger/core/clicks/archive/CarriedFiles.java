@@ -1,5 +1,8 @@
 package clickledger.core.clicks.archive;
 
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import clickledger.core.clicks.archive.ArchiveState.Carried;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -16,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
 
 /**
  * Keeps each {@link CarriedFile} as long as the archive. A recount leaves it in one replica's folder. The leader has a
@@ -35,9 +37,12 @@ public final class CarriedFiles {
     @Format(value = "click.log.carried", since = 1)
     public record Kept(List<FileRef> files) {}
 
+    private static final Logger LOG = LoggerFactory.getLogger(CarriedFiles.class);
     private static final long COPY_TIMEOUT_MS = 8000;
     private static final long PAUSE_MS = 500;
-    private static final int PIECE_BYTES = 64 << 10;
+
+    /** A file may be lost for good. Waiting longer would only keep the log from being trimmed. */
+    private static final long PATIENCE_MS = 600_000;
 
     private final ReplicaContext context;
     private final Runnable afterEach;
@@ -47,7 +52,7 @@ public final class CarriedFiles {
 
     private final Set<FileRef> held = new HashSet<>();
     private final Map<FileRef, CompletableFuture<Done>> copying = new HashMap<>();
-    private final Map<FileRef, CompletableFuture<Done>> awaited = new HashMap<>();
+    private final Map<FileRef, CompletableFuture<Done>> awaited = new ConcurrentHashMap<>();
 
     /** @param afterEach runs whenever a listed file has arrived */
     CarriedFiles(ReplicaContext context, ArchiveState state, Runnable afterEach) {
@@ -76,15 +81,21 @@ public final class CarriedFiles {
                 listed.add(carried);
             }
             if (!held.contains(file) && awaited.putIfAbsent(file, new CompletableFuture<>()) == null) {
-                context.loop().execute(() -> obtain(file, context.node(), 0));
+                long endMs = context.loop().elapsedMs() + PATIENCE_MS;
+                context.loop().execute(() -> obtain(file, context.node(), 0, endMs));
             }
         }
     }
 
-    /** All that are listed by now, once they are on this disk. */
+    /** For any thread. */
+    boolean isAwaiting() {
+        return !awaited.isEmpty();
+    }
+
+    /** All that are listed by now, once they are on this disk or given up. */
     CompletableFuture<List<Carried>> onceHeld() {
         List<Carried> now = List.copyOf(listed);
-        return Futures.each(List.copyOf(awaited.values()), arrival -> arrival).thenApply(_ -> now);
+        return Futures.each(now, carried -> awaited.getOrDefault(carried.file(), CompletableFuture.completedFuture(Done.DONE))).thenApply(_ -> now);
     }
 
     /** Those that belong in the part of the day that ends before a segment. */
@@ -106,19 +117,22 @@ public final class CarriedFiles {
     }
 
     /** It looks on its own disk first, where a replay finds the file, and then asks the others in turn. */
-    private void obtain(FileRef file, int node, int tries) {
+    private void obtain(FileRef file, int node, int tries, long endMs) {
         context.loop().whenDone(copy(file, node), (_, failure) -> {
-            if (failure == null) {
-                CompletableFuture<Done> arrival = awaited.remove(file);
-                if (arrival != null) {
-                    arrival.complete(Done.DONE);
-                }
-                afterEach.run();
+            if (failure != null && context.loop().elapsedMs() < endMs) {
+                List<Integer> peers = Backfill.peers(context);
+                int next = peers.isEmpty() ? context.node() : peers.get(tries % peers.size());
+                context.loop().schedule(tries == 0 ? 0 : PAUSE_MS, () -> obtain(file, next, tries + 1, endMs));
                 return;
             }
-            List<Integer> peers = Backfill.peers(context);
-            int next = peers.isEmpty() ? context.node() : peers.get(tries % peers.size());
-            context.loop().schedule(tries == 0 ? 0 : PAUSE_MS, () -> obtain(file, next, tries + 1));
+            if (failure != null) {
+                LOG.error("{}: no replica gives {}, which is left to the scrubber", context.shard(), file.name());
+            }
+            CompletableFuture<Done> arrival = awaited.remove(file);
+            if (arrival != null) {
+                arrival.complete(Done.DONE);
+            }
+            afterEach.run();
         });
     }
 
@@ -147,17 +161,10 @@ public final class CarriedFiles {
     }
 
     private boolean isSoundHere(FileRef file) {
-        CRC32C crc = new CRC32C();
-        byte[] piece = new byte[PIECE_BYTES];
         try {
-            for (long at = 0; at < file.sizeBytes(); at += piece.length) {
-                int length = (int) Math.min(piece.length, file.sizeBytes() - at);
-                context.files().read(file.name(), at, piece, 0, length);
-                crc.update(piece, 0, length);
-            }
+            return context.files().holds(file);
         } catch (DamagedFileException _) {
             return false;
         }
-        return (int) crc.getValue() == file.crc32c();
     }
 }
