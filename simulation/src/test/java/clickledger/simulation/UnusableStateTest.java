@@ -57,6 +57,25 @@ class UnusableStateTest {
     }
 
     @Test
+    void filesThatAreLostWhileNoPeerIsInReachCastNoDoubtOnTheState() {
+        work(ShardId.Kind.CLICK);
+        Node node = world.node(2);
+        world.network().isolate(node);
+        node.crash();
+        node.expectDamage();
+        node.dataDisk().paths(shard + "/files/.*").forEach(node.dataDisk()::makeUnreadable);
+        node.start();
+        for (int round = 0; round < 4; round++) {
+            work(ShardId.Kind.CLICK);
+        }
+
+        world.network().heal();
+        schedule.audit(schedule.sealAll());
+
+        assertThat(node.report().mends()).noneMatch(mend -> mend.kind().equals("checkpoint"));
+    }
+
+    @Test
     void ifNoneCanDecodeItAllHaltAndKeepIt() {
         work(ShardId.Kind.LEDGER);
         spoilsOn = _ -> true;

@@ -83,7 +83,8 @@ final class MemberWatch {
         Admission known = admission;
         if (known != null && services.nowMs() - known.atMs() > 2 * SECOND_MS) {
             admission = null;
-        } else if ((run.isLeading() || (known != null && run.isOpen() && run.appliedIndex() >= known.commitIndex())) && !run.awaitsFiles()) {
+        } else if ((run.isLeading() || (known != null && run.isOpen() && run.appliedIndex() >= known.commitIndex()))
+                && !run.awaitsFiles()) {
             admission = null;
             run.setCaughtUp();
             keeper.trust.caughtUp();
@@ -163,7 +164,10 @@ final class MemberWatch {
                 && services.peers().trustedNowMs(member.status().voterNodes()).isEmpty()) {
             return "its clock is not within 2 s of a majority's";
         }
-        boolean ready = run != null && run.isOpen() && (run.hasCaughtUp() || !run.awaitsFiles()) && (run.isLeading() || member.backlogBytes() < MAX_FIT_BACKLOG_BYTES);
+        boolean ready = run != null
+                && run.isOpen()
+                && (run.hasCaughtUp() || !run.awaitsFiles())
+                && (run.isLeading() || member.backlogBytes() < MAX_FIT_BACKLOG_BYTES);
         return ready ? null : "it is still catching up";
     }
 

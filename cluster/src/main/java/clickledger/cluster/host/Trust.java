@@ -101,6 +101,8 @@ final class Trust {
 
     void prepared(Recovery.Outcome outcome) {
         if (outcome == Recovery.Outcome.LACKS_FILES) {
+            // The lost files explain its failures.
+            failuresInARow = 0;
             failureIsUntold = false;
         } else if (outcome == Recovery.Outcome.COPIED) {
             Ending.Disowned wrong = level() == Level.DOUBTED

@@ -1,8 +1,5 @@
 package clickledger.core.clicks.archive;
 
-import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import clickledger.core.clicks.archive.ArchiveState.Carried;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -19,6 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each {@link CarriedFile} as long as the archive. A recount leaves it in one replica's folder. The leader has a
@@ -95,7 +95,10 @@ public final class CarriedFiles {
     /** All that are listed by now, once they are on this disk or given up. */
     CompletableFuture<List<Carried>> onceHeld() {
         List<Carried> now = List.copyOf(listed);
-        return Futures.each(now, carried -> awaited.getOrDefault(carried.file(), CompletableFuture.completedFuture(Done.DONE))).thenApply(_ -> now);
+        return Futures.each(
+                        now,
+                        carried -> awaited.getOrDefault(carried.file(), CompletableFuture.completedFuture(Done.DONE)))
+                .thenApply(_ -> now);
     }
 
     /** Those that belong in the part of the day that ends before a segment. */
