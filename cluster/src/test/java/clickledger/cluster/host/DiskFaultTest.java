@@ -6,6 +6,8 @@ import static clickledger.cluster.host.TestCluster.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.io.FileStore;
+import org.junit.jupiter.params.provider.ValueSource;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.host.TestCluster.Node;
 import java.io.IOException;
@@ -168,6 +170,31 @@ class DiskFaultTest {
             await().until(() -> Files.mismatch(foundByAReader, cluster.node(1).shardFile("files/numbers-0")) < 0);
 
             assertThat(node.shardFile("files/numbers-1")).doesNotExist();
+        }
+    }
+
+    /** A start deletes the suspects that no checkpoint names. Only an archive file is traced to its part directly. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", FileStore.ARCHIVE_SUFFIX})
+    void theOnlyCopyOfADamagedOldFileOutlivesTheRestartThatItCauses(String suffix) throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1, 1)) {
+            Node node = cluster.node(1);
+            node.fileSuffix = suffix;
+            node.start();
+            cluster.add(134 * NumberList.NUMBERS_PER_FILE, 0);
+            await().until(() -> Files.exists(node.shardFile("files/part-133.part")));
+            Path old = node.shardFile("files/numbers-1" + suffix);
+            flipBit(old, 5);
+
+            assertThatThrownBy(() -> node.read(false)).hasMessageContaining("damaged");
+            await().until(() -> node.router
+                            .callNode(1, new HostReport.Read(), TestCluster.PATIENT_MS)
+                            .join()
+                            .replicaFailures()
+                    > 0);
+            cluster.add(1, 0);
+
+            assertThat(old).exists();
         }
     }
 

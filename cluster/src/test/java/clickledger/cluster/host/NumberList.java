@@ -23,6 +23,7 @@ public final class NumberList implements Replica {
 
     private final ReplicaContext context;
     private final boolean ownBytes;
+    private final String suffix;
     private final List<FileRef> files = new ArrayList<>();
     private final List<Long> recent = new ArrayList<>();
 
@@ -50,6 +51,12 @@ public final class NumberList implements Replica {
 
     /** @param ownBytes whether nodes write different bytes under one name, as replicas that merge their files at different times do */
     public NumberList(ReplicaContext context, Checkpoint checkpoint, boolean ownBytes) {
+        this(context, checkpoint, ownBytes, "");
+    }
+
+    /** @param suffix ends the names of its files of numbers */
+    public NumberList(ReplicaContext context, Checkpoint checkpoint, boolean ownBytes, String suffix) {
+        this.suffix = suffix;
         this.context = context;
         this.ownBytes = ownBytes;
         if (checkpoint != null) {
@@ -61,7 +68,7 @@ public final class NumberList implements Replica {
     public Object apply(long index, byte[] entry) {
         recent.add(ByteBuffer.wrap(entry).getLong());
         if (recent.size() == NUMBERS_PER_FILE) {
-            try (CheckedFile.Writer writer = new CheckedFile.Writer(context.files(), "numbers-" + files.size())) {
+            try (CheckedFile.Writer writer = new CheckedFile.Writer(context.files(), "numbers-" + files.size() + suffix)) {
                 ByteBuffer bytes = ByteBuffer.allocate(NUMBERS_PER_FILE * Long.BYTES + 1);
                 recent.forEach(bytes::putLong);
                 writer.write(

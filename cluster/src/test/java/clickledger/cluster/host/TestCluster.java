@@ -220,6 +220,7 @@ final class TestCluster implements AutoCloseable {
         volatile RaftHost host;
         volatile Router router;
         volatile long clockOffsetMs;
+        String fileSuffix = "";
         private LocalMachine machine;
         private PeerTransport transport;
 
@@ -259,7 +260,7 @@ final class TestCluster implements AutoCloseable {
                         machine);
                 router = new Router(transport, peers, machine.loop());
                 host = RaftHost.start(
-                        config, machine, new LossyTransport(transport), peers, router, _ -> NumberList::new);
+                        config, machine, new LossyTransport(transport), peers, router, _ -> (context, checkpoint) -> new NumberList(context, checkpoint, false, fileSuffix));
                 router.attach(host);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
