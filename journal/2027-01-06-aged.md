@@ -59,15 +59,72 @@ Before the changes above, with `--duration 30s --warm-up 15s`:
 
 The young cluster's pages by hour and by day, and its invoices, have 72, 4 and 3 rows. The old one's have 1,000.
 
+## The rows that still missed
+
+After those changes five rows missed. We profiled each with async-profiler, on one fabricated folder that we kept.
+
+| row | what the profile showed | change |
+|---|---|---|
+| A page of 1,000 days | Of 70 ms of CPU, 25 opened and closed 2,000 runs, since a replica could keep only 625 open. 15 were reads, 11 decoding and 6 finding each row's step | One cache of open files for the process, and a first piece long enough to fill the page: about 35 ms of CPU. Four threads share that |
+| 1,000 invoices | A quarter opened statements. Half the rest read the sum of earlier invoices | The same cache: 28 to 33 ms became 22 to 26. That sum is now worked back from the newest statement |
+| Idle CPU | 28 points of 55 were the cold mover, since the scenario had just made ten days old. 18 were the scrubber, at 256 small files a second, mostly in system calls and waking threads | The scenario waits for the mover. Among many files a read counts as 1 MiB |
+| Live heap | 16 MB were 128 answers of a view that was long gone, which only the next read would have dropped | A publish drops them |
+| A start with a damaged file | It looked at 1.8 million files, twice each | Only a missing file has it look. A reader's suspect is traced to its day |
+
+After all changes, with `--warm-up 10s --duration 20s`, at a load of about 30:
+
+| | 3 days | 1,826 days | 1,826 days, before this section's changes | target |
+|---|---|---|---|---|
+| Confirmation p99 at 50,000/s, ms | 18.2 | 19.1 | | 1.25 times: met |
+| Seal of 9,000 clicks, s | 0.56 | 0.88 | | 1.25 times: missed in this run |
+| Live heap after the seals, MB | 26 | 61 | 76 | 1.25 times: missed |
+| Start, s | 4.1 | 4.9 | | 10: met |
+| A page of counts by minute; hour; day, ms | 8.2; 3.9; 2.8 | 6.4; 7.6; 23.2 | 60 to 84 by day | 20: missed by day |
+| A page of invoices, ms | 5.0 | 17.6 | 39 to 45 | 20: met |
+| Idle CPU, % of a core | 6.7 | 5.7 | 51 to 63 | |
+| A nightly backup, s | 0.28 | 1.02 | | 1.25 times and 10 s: met |
+
+By hand, at a load of 40 to 60, a start with a locator cut short took 7.8 s in place of 47. With the locator gone it took 39 s in place of 48.
+
+### What follows what
+
+The heap and the seal follow the 62 days that verdicts reach, and hardly the years before. The same reads and seven seals, one run each:
+
+| days | 3 | 64 | 365 | 1,826 |
+|---|---|---|---|---|
+| Live heap, MB | 26 | 54 | 55 | 61 |
+| Seal, s | 0.56 | 0.66 | 0.72 | 0.88 |
+
+So the first 64 days add 28 MB, of which 17 are cached manifests and most of the rest 31,000 segments of the id index. Each later day adds about 4 kB: two runs,
+a statement, a line of the archive, and the files that the long reads left open. The seals ran at different loads, so their trend is unproven. In the profile of an old cluster's
+seal, the recount's time goes to DuckDB and to the waiting voids, and nothing walks the years. The scenario's jump of the clock also has the loop delete a day's
+500 locators at once, about 90 ms, and the mover work beside it. A young cluster does neither.
+
+A page by day follows the runs in its range and the advertiser's minutes in them: here 2,000 runs and 500,000 rows, all in the page cache. A page by minute has as many
+windows and takes 6 ms, which is the floor. From a cold disk, 2,000 runs are 4,000 seeks or more, and nothing here changes that.
+
+| also considered | why not |
+|---|---|
+| Caching 4 days of manifests in place of 64 | Tried: 37 MB in place of 54 at 64 days, which is still 1.4 times, and the seal took 0.80 s in place of 0.66. Each old void on another day would parse a manifest |
+| Caching each run's sums by day | Helps only the second read of one advertiser, and is more derived state to check |
+| A file of sums by day for each 32 days | The only design that makes the first read cheap on a cold disk. It is a new format for checkpoints, copies and the replicas' comparison. Not built |
+| Counting every scrubbed read as 1 MiB | A replica with few files ends its pass in seconds and rests anyway, and would find damage 16 times later |
+| Not looking at old files after a missing one either | What takes one file away may take many, and a replica should get them back before it serves |
+
+### The scenario's own time
+
+A folder gains or loses one name at a time, at about 27 µs. The hot, cold and backup folders are now filled side by side, in 54 s, and emptied so, in 64 s.
+The run above printed its table after 5 minutes and ended after 6. It used to take 8 to 20.
+
 ## Wrong guesses
 
 - We expected the flat folder to be the obstacle, and it wasn't.
+- We blamed the idle CPU on the scrubber, and the heap on the 62 days. Half of the first was the mover, and a third of the second's excess was old answers.
 - The first run of the CI test took 194 s. Its waiting voids made the recount and the export read 62 days of verdict files, 500 a day. Its last 64 days now have two segments each.
 
 ## Not done
 
-- The live heap is not within 1.25 times of a cluster of three days. Most of the difference is the 62 days that verdicts can reach: their segments and manifests.
-- A page of counts by day sums every minute of its days, and opens two runs a day. Sums by day in the runs, or pages that end early, would bound it. We left short pages
+- The live heap is not within 1.25 times of a cluster of three days, and a page of 1,000 days took 23 ms. We left short pages
   alone, since a program may take a page below its limit for the last.
-- A start that meets a missing or damaged file still checks the size of every old file.
+- A start that meets a missing file still checks the size of every old file. So does one whose suspect no checkpoint names.
 - A click checkpoint has a line a day, and a ledger checkpoint three: 2.8 MB (mostly 62 days of locators) and 1.9 MB at five years. Both are written off the loop.

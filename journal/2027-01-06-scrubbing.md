@@ -34,7 +34,7 @@ damage may: the start would fail on the same file, and a replica that served wou
 `bench --scenario aged`, one run on a busy machine. An idle node read 3% of `scrub.rate` at three days and 7% at five years. The fabricated
 files are tiny and each counts as 64 KiB, so this shows only that nothing large goes uncounted; `ReplicaScrubTest` holds the rate itself.
 The idle node used 13% of a core at three days and 63% at five years. I guess that is the 256 tiny files a second, where real files would
-be about one, but I did not profile it.
+be about one, but I did not profile it. [The profile](2027-01-06-aged.md#the-rows-that-still-missed) later showed that this was a third of it.
 
 By hand, on three nodes under load, one archive file was made unreadable by its mode, one had bytes changed and one was deleted. All three were
 copied again within seconds.

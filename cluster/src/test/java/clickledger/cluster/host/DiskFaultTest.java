@@ -6,10 +6,9 @@ import static clickledger.cluster.host.TestCluster.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.io.FileStore;
-import org.junit.jupiter.params.provider.ValueSource;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.host.TestCluster.Node;
+import clickledger.core.io.FileStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class DiskFaultTest {

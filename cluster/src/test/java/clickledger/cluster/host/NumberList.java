@@ -68,7 +68,8 @@ public final class NumberList implements Replica {
     public Object apply(long index, byte[] entry) {
         recent.add(ByteBuffer.wrap(entry).getLong());
         if (recent.size() == NUMBERS_PER_FILE) {
-            try (CheckedFile.Writer writer = new CheckedFile.Writer(context.files(), "numbers-" + files.size() + suffix)) {
+            try (CheckedFile.Writer writer =
+                    new CheckedFile.Writer(context.files(), "numbers-" + files.size() + suffix)) {
                 ByteBuffer bytes = ByteBuffer.allocate(NUMBERS_PER_FILE * Long.BYTES + 1);
                 recent.forEach(bytes::putLong);
                 writer.write(

@@ -260,7 +260,12 @@ final class TestCluster implements AutoCloseable {
                         machine);
                 router = new Router(transport, peers, machine.loop());
                 host = RaftHost.start(
-                        config, machine, new LossyTransport(transport), peers, router, _ -> (context, checkpoint) -> new NumberList(context, checkpoint, false, fileSuffix));
+                        config,
+                        machine,
+                        new LossyTransport(transport),
+                        peers,
+                        router,
+                        _ -> (context, checkpoint) -> new NumberList(context, checkpoint, false, fileSuffix));
                 router.attach(host);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
