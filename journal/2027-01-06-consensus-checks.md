@@ -438,5 +438,14 @@ Seeds 1459650 and 1657922 had one cause. A node set its unreadable log aside, an
 own log never got. Later the old log seemed sound, so the node set the newcomer's aside for it; the old one failed again, and the node made a third
 incarnation. When another node then lost its disk, the majority needed the second. A node now takes a believed newcomer's log back before it makes another.
 
-One such case is left, by reasoning alone: the old log stays sound after it is taken back, the newcomer had been made a voter unknown to itself, and a third
-voter is lost for good before the next change. The shard then stalls, and loses nothing. The node could tell from the incarnation that its peers address.
+The next million found three more, in a few hundred thousand schedules each:
+
+| seed | what happened | change |
+|---|---|---|
+| 3569897 | A newcomer had become a voter, and a power cut took the entry that said so. At the start the node preferred its old log, now sound again, and two other disks were then lost. I had foreseen this case and thought it too rare for any seed | A newcomer that a leader has taken up stays until it has waited in vain |
+| 3862958 | Two replicas began to copy a checkpoint over files of the same names, and the source lost its disk. One still had its whole log, and waited for a checkpoint all the same | With no checkpoint in reach, a replica whose log was never trimmed replays it |
+| 3266965 and others | Since old days' files are left to the scrubber, a replica that reads them as it opens stopped once for each | At the next stop it reads them all |
+
+Two cases remain, by reasoning alone. A newcomer that is a voter without knowing it, and is cut off for long enough, still gives way to its old log; if another voter is lost
+before the next change, the shard stalls. And if the two copying replicas have both trimmed their logs, no checkpoint is left. That needs files whose bytes differ under one name, which sound
+replicas of the product rarely have. Copying under other names first would close it.

@@ -46,6 +46,21 @@ headers, and its rows once they are in a message. One pair of runs of the lone g
 Native transports don't pay. The lone gateway at 1 million/s took 0.79 µs on NIO, 0.80 on epoll and 0.76 on io_uring, one run each, with
 0.18 to 0.20 of it in the kernel every time. That time is in TCP, not in entering the kernel.
 
+## A shorter beat, or none
+
+Could the timers simply go, now that the messages are cheaper? [A patch](experiments/beat-knobs.patch) on bbe7590 made them settings. Three primed nodes ran on 6 cores, one run of
+15 s each after 35 s, on two machines for each rate. CPU includes what the compiler still did. Every run was exact.
+
+| beat; the leader's linger, ms | 25,000/s: cores | p50, ms | 250,000/s: µs an attempt | p50 / p99, ms |
+|---|---|---|---|---|
+| **10; 10 to 25** | 1.7; 1.0 | 22; 21 | 13.0; 11.1 | 13 / 24; 12 / 22 |
+| 5; 5 | 2.6; 2.5 | 8; 7 | 14.4; 13.2 | 8 / 18; 8 / 17 |
+| 5; none | 2.9; 2.7 | 4.6; 4.0 | 15.5; 14.7 | 8 / 18; 7 / 16 |
+| 3; none | 2.6; 2.5 | 4.2; 3.9 | | |
+
+An answer in 4 ms costs about 10 ms of CPU a request, because it wakes some forty threads over three shards. So the timers stay until a loop owns its sockets, its replicas and their logs.
+Batching that follows the load must come after that change, not before it.
+
 ## The transport
 
 A gateway's rows were encoded as CBOR, wrapped in a second record, and encoded again, which made four or five copies on each side. Long arrays now

@@ -47,8 +47,11 @@ class NinetyDaysTest {
         int late = Collections.min(checkpointBytes.subList(DAYS - 5, DAYS));
         assertThat(late - early).isLessThan((DAYS - 5 - FIRST_FLAT_DAY) * BYTES_A_DAY);
         assertThat(disk.files().list())
-                .filteredOn(name -> name.endsWith(".parquet"))
+                .filteredOn(name -> name.endsWith(".parquet") && !name.contains("_carried-"))
                 .hasSize(DAYS * REQUESTS_A_DAY);
+        assertThat(disk.files().list())
+                .filteredOn(name -> name.contains("_carried-"))
+                .hasSize(DAYS);
         assertAStartLeavesOldDaysToTheScrubber(
                 world.group(ShardId.click(0)).members().getFirst(), world);
         assertThat(schedule.audit(schedule.sealAll()).seals()).isGreaterThan(DAYS);

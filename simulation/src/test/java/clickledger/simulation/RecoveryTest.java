@@ -10,6 +10,7 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,23 @@ class RecoveryTest {
 
         assertThat(ownScheduler.runUntil(() -> !drained.dataDisk().exists(SHARD.toString()), Inspector.PATIENCE_MS))
                 .isTrue();
+    }
+
+    @Test
+    void replicasThatAllBeganACopyReplayTheirWholeLogs() throws IOException {
+        World young = Product.worldOfLists(new Scheduler(1), 3, NumberList::new);
+        Inspector asker = new Inspector(young);
+        for (int number = 0; number < 15; number++) {
+            asker.ask(SHARD, new NumberList.Add(number, 0));
+        }
+        young.nodes().forEach(Node::crash);
+        for (Node node : young.nodes()) {
+            node.start();
+            node.dataDisk().replace(SHARD + "/copying", new byte[0]);
+        }
+
+        assertThat(asker.ask(SHARD, new NumberList.Read(true)).all()).hasSize(15);
+        assertThat(young.nodes()).noneMatch(node -> node.dataDisk().exists(SHARD + "/copying"));
     }
 
     private void add(int count) {

@@ -73,6 +73,7 @@ final class Recovery {
     private final Map<String, FileRef> wholeParts = new HashMap<>();
 
     private long distrustedUntilMs;
+    private boolean stoppedForOldFile;
 
     /** Whatever took a file away may have taken old ones too. Wrong bytes in one file say nothing of the others. */
     private boolean missedAFile;
@@ -243,18 +244,26 @@ final class Recovery {
             present.clear();
             Set<String> doubted = new HashSet<>(suspected);
             boolean readAll = !doubted.isEmpty() && loop.elapsedMs() < distrustedUntilMs;
-            // Reading years through would keep the replica out for weeks.
+            stoppedForOldFile &= readAll;
+            // Reading years through keeps the replica out for weeks, so only one that stops again after an old file
+            // does it.
+            boolean readOld = stoppedForOldFile;
             Predicate<FileRef> trusted = file -> !doubted.remove(file.name())
-                    && (!readAll || walksOldPart)
+                    && (!readAll || (walksOldPart && !readOld))
                     && !CheckpointPart.isPart(file)
                     && !folder.disk().isUnvouched(folder.pathOf(file.name()));
             Function<FileRef, CompletableFuture<Boolean>> fetch = file -> {
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());
                 distrustedUntilMs = loop.elapsedMs() + DISTRUST_MS;
-                return loop.blocking(() -> isGone(file)).thenCompose(gone -> {
-                    missedAFile |= gone;
-                    return copier.copyFromAny(file, 0);
-                });
+                return loop.blocking(() -> isGone(file))
+                        .thenCompose(gone -> {
+                            missedAFile |= gone;
+                            return copier.copyFromAny(file, 0);
+                        })
+                        .thenApply(fetched -> {
+                            stoppedForOldFile |= fetched && walksOldPart && suspects.contains(file.name());
+                            return fetched;
+                        });
             };
             List<FileRef> files = own == null ? List.of() : own.files();
             files.forEach(file -> wholeParts.remove(file.name()));
@@ -322,6 +331,10 @@ final class Recovery {
             }
             long minIndex = member.neededCheckpointIndex();
             return copier.newestCheckpoint(minIndex, this::decodes).thenCompose(newest -> {
+                if (newest.isEmpty() && minIndex < 0 && !member.log().voters().equals(Voters.UNKNOWN)) {
+                    LOG.warn("{} finds no checkpoint to copy, so it replays its whole log", shard);
+                    return loop.blocking(folder::abandonCopy);
+                }
                 if (newest.isEmpty()) {
                     return CompletableFuture.failedFuture(
                             new IOException("no replica in reach has a checkpoint past entry " + minIndex));

@@ -87,6 +87,13 @@ final class ShardFolder {
         return Done.DONE;
     }
 
+    /** Leaves it with no checkpoint, since the copy may have replaced files of its own. */
+    synchronized Done abandonCopy() throws IOException {
+        deleteCheckpoint();
+        disk.delete(shard + "/copying");
+        return Done.DONE;
+    }
+
     /** Writes the checkpoint again if the stored one is not sound, and says whether it had to. */
     synchronized boolean mendCheckpoint() throws IOException {
         StoredCheckpoint known = checkpoint;

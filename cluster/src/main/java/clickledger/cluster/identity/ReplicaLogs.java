@@ -28,6 +28,7 @@ final class ReplicaLogs {
     private final int segmentBytes;
     private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(Done.DONE);
     private @Nullable OpenLog current;
+    private volatile boolean isStuck;
 
     interface Work {
         void run() throws IOException;
@@ -51,10 +52,11 @@ final class ReplicaLogs {
     CompletableFuture<RaftLog> open(Base checkpoint) {
         long newIncarnation = DiskIdentity.randomId(machine);
         return inTurn(() -> closeCurrent()
-                .thenCompose(_ -> loop.blocking(() -> stored.open(checkpoint, newIncarnation)))
+                .thenCompose(_ -> loop.blocking(() -> stored.open(checkpoint, newIncarnation, isStuck)))
                 .thenApply(recovered -> {
                     OpenLog opened = new OpenLog(stored, recovered, vouching, machine, segmentBytes);
                     current = opened;
+                    isStuck = false;
                     vouching.add(opened);
                     if (!recovered.namesSelf()) {
                         lookBack(opened, checkpoint, FIRST_LOOK_BACK_MS);
@@ -95,6 +97,7 @@ final class ReplicaLogs {
                                         stored.shard(),
                                         Refusal.unwrap(failure).toString());
                             } else if (found.isPresent() && !newcomer.isVoter()) {
+                                isStuck = true;
                                 newcomer.log.fail(new IOException("the log that was set aside is sound after all"));
                             }
                         });

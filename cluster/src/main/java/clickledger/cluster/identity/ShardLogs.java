@@ -46,10 +46,12 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
      * Gives a log that is sound, believed, durable and marked.
      *
      * @param newIncarnation for the case that there is none
+     * @param isStuck whether the newcomer has waited in vain. Otherwise one that a leader has taken up stays, since it may be a voter by now
      */
-    RecoveredLog open(Base checkpoint, long newIncarnation) throws IOException {
+    RecoveredLog open(Base checkpoint, long newIncarnation, boolean isStuck) throws IOException {
         RecoveredLog log = believeOrRetire(checkpoint, nextRetiredPath());
-        Optional<String> voter = log != null && log.namesSelf() ? Optional.empty() : findRetiredVoter(checkpoint);
+        boolean stays = log != null && (log.namesSelf() || (log.hasBeenLed() && !isStuck));
+        Optional<String> voter = stays ? Optional.empty() : findRetiredVoter(checkpoint);
         if (voter.isPresent()) {
             if (log != null) {
                 data.rename(current().path(), nextRetiredPath());

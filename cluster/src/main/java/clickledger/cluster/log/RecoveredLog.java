@@ -78,6 +78,11 @@ public final class RecoveredLog {
                                 && change.voters().contains(self()));
     }
 
+    /** Whether a leader has given it an entry or a checkpoint. */
+    public boolean hasBeenLed() {
+        return state.ballot.term() > 0 && state.nextIndex > 0;
+    }
+
     /** Makes it durable as it was read: a killed process may have written records that it never synced, and they will count. */
     public void sync() throws IOException {
         Disk disk = folder.disk();

@@ -264,6 +264,19 @@ class MarksTest {
     }
 
     @Test
+    void aSuccessorThatALeaderHasTakenUpGivesWayOnlyOnceItHearsNoMore() {
+        b.data.makeUnreadable(b.data.randomFile(SEGMENTS).orElseThrow());
+        MemberId successor = b.restart();
+        b.write(new Write.Ballot(1, null));
+        b.append();
+        b.data.mendSectors();
+
+        assertThat(b.restart()).isEqualTo(successor);
+        rig.runUntil(() -> b.failure != null);
+        assertThat(b.open().self()).isEqualTo(voter);
+    }
+
+    @Test
     void aSuccessorThatHasBeenAVoterStays() {
         b.data.makeUnreadable(b.data.randomFile(SEGMENTS).orElseThrow());
         MemberId successor = b.restart();

@@ -46,7 +46,7 @@ class DurabilityTest {
 
             assertThat(DiskTrace.of(root, () -> cold.take(root.resolve("hot/f"), file)))
                     .map(step -> step.replaceFirst("\\.crc-\\w+", ""))
-                    .containsExactly("write cold/f.draft", "sync cold/f.draft", "sync cold", "sync hot");
+                    .containsExactly("write cold.drafts/f.draft", "sync cold.drafts/f.draft", "sync cold", "sync hot");
         }
     }
 
