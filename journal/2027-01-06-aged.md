@@ -111,6 +111,12 @@ windows and takes 6 ms, which is the floor. From a cold disk, 2,000 runs are 4,0
 | Counting every scrubbed read as 1 MiB | A replica with few files ends its pass in seconds and rests anyway, and would find damage 16 times later |
 | Not looking at old files after a missing one either | What takes one file away may take many, and a replica should get them back before it serves |
 
+### Under faults
+
+Three nodes with 400 days were each killed and restarted in turn, while six threads read and checked pages by day and lists of invoices, and `load` sent a day of 77,000 attempts.
+All 8,800 answers were right. `load` reported 8 clicks more than it had sent, which were the fabricated clicks of the open period. A first try failed its own check of the invoices,
+which had assumed that no further day is sealed. One node reported a mend of 10 voids. A lone node without load or faults does the same: the fabricator writes no verdict histories.
+
 ### The scenario's own time
 
 A folder gains or loses one name at a time, at about 27 µs. The hot, cold and backup folders are now filled side by side, in 54 s, and emptied so, in 64 s.
