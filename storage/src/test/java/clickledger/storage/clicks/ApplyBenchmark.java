@@ -3,11 +3,13 @@ package clickledger.storage.clicks;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
+import clickledger.storage.ids.SegmentedIdIndex;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,19 +24,16 @@ public final class ApplyBenchmark {
     private static final int ENTRY_MS = 10;
     private static final int ADS = 3_000_000;
 
-    /** An entry that takes this long has written a segment's files, which a node does off its loop. It is left out. */
-    private static final long ROLL_NS = 10_000_000;
-
     private ApplyBenchmark() {}
 
     public static void main(String[] args) {
-        LoneShard shard = new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 1_000_000));
+        LoneShard shard = shard();
         lead(shard, Double.parseDouble(args[0]), Double.parseDouble(args[1]), args[2].equals("flat"));
         ClickShardStatus.Counters ofLeader = shard.status().counters();
         long[] bestNs = new long[shard.log.size()];
         Arrays.fill(bestNs, Long.MAX_VALUE);
         for (int pass = 0; pass < 8; pass++) {
-            LoneShard follower = new LoneShard(shard.spec());
+            LoneShard follower = shard();
             follower.lead(false);
             for (int index = 0; index < bestNs.length; index++) {
                 long startNs = cpuNs();
@@ -43,10 +42,18 @@ public final class ApplyBenchmark {
             }
             assertThat(follower.status().counters()).isEqualTo(ofLeader);
         }
-        long totalNs = Arrays.stream(bestNs).filter(ns -> ns < ROLL_NS).sum();
+        long totalNs = Arrays.stream(bestNs).sum();
         System.out.printf(
                 "%.1f ns and %.3f rows an attempt%n",
                 (double) totalNs / ofLeader.attempts(), (double) ofLeader.deltaRows() / ofLeader.attempts());
+    }
+
+    /** All entries fit one segment, so that no file is written. */
+    private static LoneShard shard() {
+        return new LoneShard(
+                LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 1_000_000),
+                ClickShard.DEFAULT_MAX_OUTBOX_BYTES,
+                SegmentedIdIndex.factory(512 << 20, 128 << 20));
     }
 
     private static long cpuNs() {

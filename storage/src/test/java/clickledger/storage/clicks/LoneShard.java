@@ -9,6 +9,7 @@ import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.DeliverBatches;
@@ -76,12 +77,12 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     }
 
     LoneShard(ClusterSpec spec, long maxOutboxBytes) {
+        this(spec, maxOutboxBytes, SegmentedIdIndex.factory(64 << 20, 8 << 20));
+    }
+
+    LoneShard(ClusterSpec spec, long maxOutboxBytes, IdIndex.Factory ids) {
         super(ShardId.click(0), spec, new MemoryFileStore());
-        factory = new ClickShard.Builder(
-                SegmentedIdIndex.factory(64 << 20, 8 << 20),
-                RunVerdictStore.FACTORY,
-                new ParquetArchive(),
-                maxOutboxBytes);
+        factory = new ClickShard.Builder(ids, RunVerdictStore.FACTORY, new ParquetArchive(), maxOutboxBytes);
         start();
     }
 
