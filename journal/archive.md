@@ -3,7 +3,8 @@
 **Problem.** Every attempt must end in files that stock tools read, on a majority of disks, and the whole budget is 3 µs of
 CPU an attempt over three replicas. In the first trials parquet-java's record writer alone took 860 to 1,320 ns a row.
 
-Since then the files have become the rows' only copy, and the leader writes them: see [one-copy.md](one-copy.md).
+Since then the files have become the rows' only copy, and the leader writes them: see [one-copy.md](one-copy.md). The
+encoders are now [our own](2027-01-06-parquet-pages.md).
 
 ## Who writes
 
