@@ -23,6 +23,9 @@ Medians of three alternating runs, before (df84a9b) and after (54e2f32), with ra
 The aim was under half of each. Reading an id meets it, writing nearly does, and the other two miss it. The check also reads its
 file once instead of twice, which this benchmark hardly shows.
 
+One profile of three nodes afterwards, at 400,000 a second and a load of 125, gave 219 ns to write, 138 to check and 45 for the digest.
+Its totals were exact.
+
 Other ids, one run each, before → after. Their files have the same size as before.
 
 | ids | write, ns | check, ns | an id, µs |

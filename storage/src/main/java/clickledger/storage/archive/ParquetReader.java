@@ -32,7 +32,7 @@ final class ParquetReader {
 
     private @Nullable Dictionary dictionary;
     private int dictionaryGroup = -1;
-    private boolean hasReadId;
+    private int lastIdRow = -UuidPage.ROWS;
 
     ParquetReader(FileStore store, ArchiveFile listed, List<Column> schema, ReadCache cache) {
         StoredFile file = new StoredFile(store, listed.ref());
@@ -72,10 +72,11 @@ final class ParquetReader {
         return isNull(column, row) ? null : text(column, row);
     }
 
-    /** As {@link #text}. Most readers want just one id, so the first is picked from its page if that allows it. */
+    /** As {@link #text}. An id that is far from the last is picked from its page alone, if the page allows that. */
     String id(int column, int row) {
-        if (!hasReadId) {
-            hasReadId = true;
+        boolean isFar = Math.abs(row - lastIdRow) >= UuidPage.ROWS;
+        lastIdRow = row;
+        if (isFar) {
             try {
                 Stored page = readStored(column, row);
                 if (UuidPage.is(page.bytes(), page.start(), page.end())) {

@@ -79,8 +79,11 @@ class ParquetArchiveTest {
             assertThat(read.attempts).isEqualTo(rows.attempts);
             assertThat(read.verdicts).isEqualTo(rows.verdicts);
         }
+        ArchivedRows.Reader shared = format.open(store, segment);
+        SplittableRandom random = new SplittableRandom(attempts);
         for (int i = 0; i < attempts; i += 13) {
-            Row row = rows.attempts.get(i);
+            Row row = rows.attempts.get(Math.max(0, i - random.nextInt(600)));
+            assertThat(shared.attemptAt(row.position())).isEqualTo(row);
             assertThat(format.open(store, segment).idAt(row.position()))
                     .isEqualTo(row.attempt().clickId());
         }
