@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -70,17 +71,21 @@ public final class Batch {
             if (!hasRoomFor(length)) {
                 throw new IllegalArgumentException("a batch holds at most " + MAX_ITEMS + " items and 16 MiB");
             }
-            requireOneLine(json, offset, length);
+            // A string is searched many bytes at a time, which more than pays for the copy.
+            String line = new String(json, offset, length, ISO_8859_1);
+            requireOneLine(line);
             if (bytes + length + 1 > body.length) {
                 body = Arrays.copyOf(body, 2 * (bytes + length + 1));
             }
             if (items == lineEnds.length) {
                 lineEnds = Arrays.copyOf(lineEnds, 2 * items);
             }
-            for (int i = offset; i < offset + length; i++) {
+            System.arraycopy(json, offset, body, bytes, length);
+            for (int at = line.indexOf('\r'); at >= 0; at = line.indexOf('\r', at + 1)) {
                 // A node ends a line at CR too. To JSON a tab is the same: space between tokens, an error in a string.
-                body[bytes++] = json[i] == '\r' ? (byte) '\t' : json[i];
+                body[bytes + at] = '\t';
             }
+            bytes += length;
             body[bytes++] = '\n';
             lineEnds[items++] = bytes;
         }
@@ -101,12 +106,8 @@ public final class Batch {
         }
 
         /** Results name items by position, so a blank or a split line would shift them onto the wrong items. */
-        private static void requireOneLine(byte[] json, int offset, int length) {
-            boolean oneLine = length > 0 && json[offset] == '{';
-            for (int i = offset; i < offset + length; i++) {
-                oneLine &= json[i] != '\n';
-            }
-            if (!oneLine) {
+        private static void requireOneLine(String line) {
+            if (!line.startsWith("{") || line.indexOf('\n') >= 0) {
                 throw new IllegalArgumentException("an item must be one JSON object on one line");
             }
         }
