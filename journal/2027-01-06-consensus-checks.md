@@ -443,9 +443,11 @@ The next million found three more, in a few hundred thousand schedules each:
 | seed | what happened | change |
 |---|---|---|
 | 3569897 | A newcomer had become a voter, and a power cut took the entry that said so. At the start the node preferred its old log, now sound again, and two other disks were then lost. I had foreseen this case and thought it too rare for any seed | A newcomer that a leader has taken up stays until it has waited in vain |
-| 3862958 | Two replicas began to copy a checkpoint over files of the same names, and the source lost its disk. One still had its whole log, and waited for a checkpoint all the same | With no checkpoint in reach, a replica whose log was never trimmed replays it |
+| 3862958 | Two replicas began to copy a checkpoint over files of the same names, and the source lost its disk. One still had its whole log, and waited for a checkpoint all the same | A replica keeps the files that a copy replaces, and goes back to them if the copy can't be finished |
 | 3266965 and others | Since old days' files are left to the scrubber, a replica that reads them as it opens stopped once for each | At the next stop it reads them all |
 
-Two cases remain, by reasoning alone. A newcomer that is a voter without knowing it, and is cut off for long enough, still gives way to its old log; if another voter is lost
-before the next change, the shard stalls. And if the two copying replicas have both trimmed their logs, no checkpoint is left. That needs files whose bytes differ under one name, which sound
-replicas of the product rarely have. Copying under other names first would close it.
+My first change for seed 3862958 only let a replica with an untrimmed log replay it. I knew that it left the case of two trimmed logs, and thought that rare. The next
+million hit it three times (seeds 5400945, 5753400 and 5981654), each time leaving a shard with no whole checkpoint. It needs files whose bytes differ under one name.
+
+One case remains, by reasoning alone. A newcomer that is a voter without knowing it, and is cut off for long enough, still gives way to its old log. If another voter is lost
+before the next change, the shard stalls, and loses nothing.

@@ -96,20 +96,17 @@ class RecoveryTest {
     }
 
     @Test
-    void replicasThatAllBeganACopyReplayTheirWholeLogs() throws IOException {
-        World young = Product.worldOfLists(new Scheduler(1), 3, NumberList::new);
-        Inspector asker = new Inspector(young);
-        for (int number = 0; number < 15; number++) {
-            asker.ask(SHARD, new NumberList.Add(number, 0));
-        }
-        young.nodes().forEach(Node::crash);
-        for (Node node : young.nodes()) {
+    void replicasThatAllBeganACopyGoBackToTheirOwnFiles() throws IOException {
+        world.nodes().forEach(Node::crash);
+        for (Node node : world.nodes()) {
+            node.expectDamage();
             node.start();
-            node.dataDisk().replace(SHARD + "/copying", new byte[0]);
+            node.dataDisk().replace(SHARD + "/copying", new byte[] {1});
+            node.dataDisk().rename(SHARD + "/files/numbers-0", SHARD + "/displaced/numbers-0");
+            node.dataDisk().replace(SHARD + "/files/numbers-0", new byte[9]);
         }
 
-        assertThat(asker.ask(SHARD, new NumberList.Read(true)).all()).hasSize(15);
-        assertThat(young.nodes()).noneMatch(node -> node.dataDisk().exists(SHARD + "/copying"));
+        assertThat(inspector.ask(SHARD, new NumberList.Read(true)).all()).hasSize(added);
     }
 
     private void add(int count) {

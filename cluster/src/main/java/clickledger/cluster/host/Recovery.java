@@ -326,18 +326,12 @@ final class Recovery {
         /** It goes on past a file that the source has dropped meanwhile, since the next round will need most of the rest. */
         private CompletableFuture<Done> copyCheckpoint(int round) {
             if (round > MAX_COPY_ROUNDS) {
-                return CompletableFuture.failedFuture(
-                        new IOException("no replica in reach can give all the files of its checkpoint"));
+                return giveUpCopy("no replica in reach can give all the files of its checkpoint");
             }
             long minIndex = member.neededCheckpointIndex();
             return copier.newestCheckpoint(minIndex, this::decodes).thenCompose(newest -> {
-                if (newest.isEmpty() && minIndex < 0 && !member.log().voters().equals(Voters.UNKNOWN)) {
-                    LOG.warn("{} finds no checkpoint to copy, so it replays its whole log", shard);
-                    return loop.blocking(folder::abandonCopy);
-                }
                 if (newest.isEmpty()) {
-                    return CompletableFuture.failedFuture(
-                            new IOException("no replica in reach has a checkpoint past entry " + minIndex));
+                    return giveUpCopy("no replica in reach has a checkpoint past entry " + minIndex);
                 }
                 FileCopier.Offer offer = newest.get();
                 long startMs = loop.elapsedMs();
@@ -352,12 +346,24 @@ final class Recovery {
             });
         }
 
-        /** Its own checkpoint stays good for as long as it can, since the source may be lost before the copy is whole. */
+        /** Its own checkpoint may be the best that is left. */
+        private CompletableFuture<Done> giveUpCopy(String why) {
+            return loop.blocking(folder::undoCopy).thenCompose(undone -> {
+                if (undone) {
+                    copied.clear();
+                    present.clear();
+                    wholeParts.clear();
+                }
+                return CompletableFuture.failedFuture(new IOException(why));
+            });
+        }
+
+        /** Its own files are kept, since the source may be lost before the copy is whole. */
         private CompletableFuture<Boolean> copy(FileRef file, int node) {
             copied.remove(file.name());
             return loop.blocking(() -> {
                         if (ownIsBroken || folder.disk().exists(folder.pathOf(file.name()))) {
-                            folder.beginCopy();
+                            folder.displace(file.name());
                         }
                         return Done.DONE;
                     })

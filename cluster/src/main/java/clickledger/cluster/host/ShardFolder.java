@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardFolder {
     private static final int FORMAT = 2;
 
+    /** The content of the file {@code copying}. Release 0.2.0 left it empty, and kept nothing that a copy replaced. */
+    private static final byte[] UNDOABLE = {1};
+
     private final Disk disk;
     private final ShardId shard;
     private volatile @Nullable StoredCheckpoint checkpoint;
@@ -87,13 +90,6 @@ final class ShardFolder {
         return Done.DONE;
     }
 
-    /** Leaves it with no checkpoint, since the copy may have replaced files of its own. */
-    synchronized Done abandonCopy() throws IOException {
-        deleteCheckpoint();
-        disk.delete(shard + "/copying");
-        return Done.DONE;
-    }
-
     /** Writes the checkpoint again if the stored one is not sound, and says whether it had to. */
     synchronized boolean mendCheckpoint() throws IOException {
         StoredCheckpoint known = checkpoint;
@@ -122,16 +118,50 @@ final class ShardFolder {
         SmallFile.write(disk, shard + "/checkpoint", FORMAT, next);
         if (isCopying()) {
             disk.delete(shard + "/copying");
+            disk.delete(displaced());
         }
         checkpoint = next;
     }
 
-    /** From now until the next checkpoint, a file may hold another replica's bytes under a name that ours uses. */
-    synchronized void beginCopy() throws IOException {
+    /**
+     * Sets its own file aside, or notes that it has none. From now until the next checkpoint or {@link #undoCopy}, a file may hold
+     * another replica's bytes under a name that ours uses.
+     */
+    synchronized void displace(String file) throws IOException {
         checkpoint = null;
         if (!isCopying()) {
-            disk.replace(shard + "/copying", new byte[0]);
+            disk.delete(displaced());
+            disk.replace(shard + "/copying", UNDOABLE);
         }
+        String aside = displaced() + "/" + file;
+        if (disk.exists(aside)) {
+            return;
+        }
+        if (disk.exists(pathOf(file))) {
+            disk.rename(pathOf(file), aside);
+        } else {
+            disk.replace(aside, new byte[0]);
+        }
+    }
+
+    /** Makes its own checkpoint good again, and says whether there was a copy to undo. */
+    synchronized boolean undoCopy() throws IOException {
+        if (disk.sizeBytes(shard + "/copying") != UNDOABLE.length) {
+            return false;
+        }
+        for (String file : disk.list(displaced())) {
+            disk.delete(pathOf(file));
+            if (disk.sizeBytes(displaced() + "/" + file) > 0) {
+                disk.rename(displaced() + "/" + file, pathOf(file));
+            }
+        }
+        disk.delete(shard + "/copying");
+        disk.delete(displaced());
+        return true;
+    }
+
+    private String displaced() {
+        return shard + "/displaced";
     }
 
     boolean isCopying() {
@@ -146,6 +176,7 @@ final class ShardFolder {
     synchronized void delete() throws IOException {
         deleteCheckpoint();
         disk.delete(shard + "/copying");
+        disk.delete(displaced());
         disk.delete(shard + "/scrubbed");
         new ColdProgress(disk, shard).delete();
         disk.delete(filesOf(shard));

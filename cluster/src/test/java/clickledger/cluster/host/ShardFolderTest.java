@@ -18,7 +18,7 @@ class ShardFolderTest {
         StoredCheckpoint checkpoint = new StoredCheckpoint(Base.EMPTY, new byte[0], List.of());
         ShardFolder folder = new ShardFolder(disk, ShardId.CONTROL);
         folder.writeCheckpoint(checkpoint);
-        folder.beginCopy();
+        folder.displace("a");
         disk.cutPower();
 
         ShardFolder restarted = new ShardFolder(disk, ShardId.CONTROL);
@@ -26,5 +26,33 @@ class ShardFolderTest {
 
         restarted.writeCheckpoint(checkpoint);
         assertThat(restarted.usable()).isPresent();
+    }
+
+    @Test
+    void undoingACopyGivesItsOwnFilesBackAndDropsThoseThatItLacked() throws IOException {
+        ShardFolder folder = new ShardFolder(disk, ShardId.CONTROL);
+        folder.writeCheckpoint(new StoredCheckpoint(Base.EMPTY, new byte[0], List.of()));
+        disk.replace(folder.pathOf("own"), new byte[] {1});
+        for (byte source = 2; source < 4; source++) {
+            for (String file : List.of("own", "lost")) {
+                folder.displace(file);
+                disk.replace(folder.pathOf(file), new byte[] {source});
+            }
+        }
+        disk.cutPower();
+
+        assertThat(folder.undoCopy()).isTrue();
+        assertThat(folder.usable()).isPresent();
+        assertThat(disk.peek(folder.pathOf("own"))).containsExactly(1);
+        assertThat(disk.exists(folder.pathOf("lost"))).isFalse();
+    }
+
+    @Test
+    void aCopyThatKeptNothingCannotBeUndone() throws IOException {
+        ShardFolder folder = new ShardFolder(disk, ShardId.CONTROL);
+        disk.replace(ShardId.CONTROL + "/copying", new byte[0]);
+
+        assertThat(folder.undoCopy()).isFalse();
+        assertThat(folder.isCopying()).isTrue();
     }
 }

@@ -86,23 +86,23 @@ final class ClusterMetrics {
                 none,
                 host.halts().size());
         for (HostReport.Mended mend : host.mends()) {
-mends(Labels.of("shard", mend.shard().toString(), "kind", mend.kind()), mend.count(), mend.lastAtMs());
-}
-if (host.mends().isEmpty()) {
-// An alert on a metric that is absent can't be told from one that is misspelt.
-mends(Labels.of("shard", "none", "kind", "none"), 0, 0);
-}
+            mends(Labels.of("shard", mend.shard().toString(), "kind", mend.kind()), mend.count(), mend.lastAtMs());
+        }
+        if (host.mends().isEmpty()) {
+            // An alert on a metric that is absent can't be told from one that is misspelt.
+            mends(Labels.of("shard", "none", "kind", "none"), 0, 0);
+        }
         if (!node.spec().manualClock()) {
             samples.gauge("clock_agrees", "Whether it is within 2 s of most nodes'.", none, flag(host.clockAgrees()));
         }
     }
 
     private void mends(Labels what, long count, long lastAtMs) {
-samples.counter("mends", "Wrong values that this node found and put right.", what, count);
-samples.gauge("mend_timestamp_seconds", "When it last did.", what, seconds(lastAtMs));
-}
+        samples.counter("mends", "Wrong values that this node found and put right.", what, count);
+        samples.gauge("mend_timestamp_seconds", "When it last did.", what, seconds(lastAtMs));
+    }
 
-private void clock(ClockStatus clock) {
+    private void clock(ClockStatus clock) {
         samples.gauge(
                 "clock_lag_seconds",
                 "How far the cluster time is behind most machines' clocks; negative if it is ahead.",
