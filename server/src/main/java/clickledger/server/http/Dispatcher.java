@@ -135,7 +135,7 @@ final class Dispatcher {
             exchange.lease.take(overheadBytes);
         }
         if (route.admission() != null) {
-            route.admission().run();
+            route.admission().accept(Objects.requireNonNull(exchange.caller));
         }
         exchange.body = new Body(
                 head,

@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import java.util.function.Consumer;
 import clickledger.core.tokens.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ public record Route(
         boolean costly,
         List<Parameter> parameters,
         int maxBodyBytes,
-        @Nullable Runnable admission,
+        @Nullable Consumer<Caller> admission,
         @Nullable Content takes,
         Content answers,
         Handler handler) {
@@ -93,7 +94,7 @@ public record Route(
         private boolean audited;
         private boolean costly;
         private int maxBodyBytes = SMALL_BODY_BYTES;
-        private @Nullable Runnable admission;
+        private @Nullable Consumer<Caller> admission;
         private @Nullable Content takes;
 
         private Builder(HttpMethod method, String path, String summary) {
@@ -137,7 +138,7 @@ public record Route(
             return this;
         }
 
-        public Builder takesBatchesOf(Class<?> item, int maxBytes, Runnable admit) {
+        public Builder takesBatchesOf(Class<?> item, int maxBytes, Consumer<Caller> admit) {
             maxBodyBytes = maxBytes;
             admission = admit;
             return takes(item);

@@ -28,7 +28,7 @@ public final class Gateway {
     private static final int SHARDS_PER_BEAT_MS = 2;
 
     private final String currency;
-    private final Intake<ClickPart> clicks;
+    private final ClickLanes clicks;
     private final Intake<VerdictPart> verdicts;
     private final ItemCounts clickCounts;
     private final ItemCounts verdictCounts;
@@ -53,7 +53,7 @@ public final class Gateway {
 
     public Gateway(ClusterSpec spec, Shards shards, Transport transport, PrometheusRegistry metrics) {
         currency = spec.currency();
-        clicks = new Intake<>(spec, shards, ClickPart::join, USUAL_CLICKS_PER_SHARD, false);
+        clicks = new ClickLanes(() -> new Intake<>(spec, shards, ClickPart::join, USUAL_CLICKS_PER_SHARD, false));
         verdicts = new Intake<>(spec, shards, VerdictPart::join, USUAL_VERDICTS_PER_SHARD, true);
         clickCounts = new ItemCounts(metrics, "attempts", clicks::unansweredItems);
         verdictCounts = new ItemCounts(metrics, "verdicts", verdicts::unansweredItems);
@@ -78,7 +78,7 @@ public final class Gateway {
                                         .thenApply(answer -> reply(answer, clickCounts))),
                 Route.post("/v1/verdicts", "Void clicks, or retract voids")
                         .allow(Role.FRAUD)
-                        .takesBatchesOf(VerdictItem.class, MAX_BODY_BYTES, verdicts::admit)
+                        .takesBatchesOf(VerdictItem.class, MAX_BODY_BYTES, _ -> verdicts.admit())
                         .to(
                                 WriteAnswer.class,
                                 call -> verdicts.take(

@@ -47,7 +47,7 @@ class FairShareTest {
                                 return slowReply;
                             }),
                             Route.post("/items", "A write")
-                                    .takesBatchesOf(String.class, 1 << 20, () -> {})
+                                    .takesBatchesOf(String.class, 1 << 20, _ -> {})
                                     .json(String.class, _ -> completedFuture(""))),
                     token -> new Caller(token, Role.OPERATOR, null),
                     (_, _, _) -> {},

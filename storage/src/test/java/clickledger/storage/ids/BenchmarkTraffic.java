@@ -19,6 +19,14 @@ final class BenchmarkTraffic {
     private static final int SOURCES = 20_000;
     private static final int RECENT_IDS = 50_000;
 
+    enum Mix {
+        USUAL,
+        /** Only retries, of any ids in the horizon. */
+        OLD,
+        /** Only retries, of old ids in the order in which they came. */
+        REPLAY
+    }
+
     enum Shape {
         UUID,
         SEQUENTIAL,
@@ -35,6 +43,7 @@ final class BenchmarkTraffic {
     private final ByteWriter rows = new ByteWriter(1 << 16);
     private final IntArrayList retries = new IntArrayList();
     private long ids;
+    private long replayed;
     private long stampMs;
 
     BenchmarkTraffic(Shape shape, long horizonIds) {
@@ -45,16 +54,18 @@ final class BenchmarkTraffic {
         }
     }
 
-    void nextBatch(boolean oldIdsOnly) {
+    void nextBatch(Mix mix) {
         rows.truncate(0);
         retries.clear();
         stampMs = stampOf(ids);
         for (int row = 0; row < BATCH_ROWS; row++) {
-            int draw = oldIdsOnly ? 0 : random.nextInt(10_000);
+            int draw = mix != Mix.USUAL ? 0 : random.nextInt(10_000);
             long reach = Math.min(ids, horizonIds - horizonIds / 100);
             long id;
             if (draw >= 300 || ids == 0) {
                 id = ids++;
+            } else if (mix == Mix.REPLAY) {
+ id = ids - 1 - Math.max(0, reach / 2 - replayed++);
             } else {
                 long back = draw < 5 ? random.nextLong(reach) : (long) (random.nextExponential() * RECENT_IDS);
                 id = ids - 1 - Math.min(back, reach - 1);

@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import clickledger.storage.ids.BenchmarkTraffic.Mix;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdCheckpoint;
@@ -94,7 +95,7 @@ final class IdIndexBenchmark {
         startCpuNs = PROCESS.getProcessCpuTime();
         for (int report = 1; report <= REPORTS; report++) {
             while (traffic.ids() < IDS * report / REPORTS) {
-                append(false);
+                append(Mix.USUAL);
             }
             report(traffic.ids() / 1_000_000 + "M ids");
         }
@@ -111,9 +112,13 @@ final class IdIndexBenchmark {
         System.out.printf("restart: %.1f s%n", (System.nanoTime() - startNs) / 1e9);
         startCpuNs = PROCESS.getProcessCpuTime();
         for (int batch = 0; batch < REPLAY_BATCHES; batch++) {
-            append(true);
+            append(Mix.OLD);
         }
         report("old ids only");
+        for (int batch = 0; batch < REPLAY_BATCHES; batch++) {
+            append(Mix.REPLAY);
+        }
+        report("a replayed log");
         index.close();
     }
 
@@ -127,9 +132,9 @@ final class IdIndexBenchmark {
         return new SegmentedIdIndex(settings, files, archive, state);
     }
 
-    private void append(boolean oldIdsOnly) throws Exception {
+    private void append(Mix mix) throws Exception {
         long trafficStartNs = THREADS.getCurrentThreadCpuTime();
-        traffic.nextBatch(oldIdsOnly);
+        traffic.nextBatch(mix);
         trafficNs += THREADS.getCurrentThreadCpuTime() - trafficStartNs;
         long startNs = System.nanoTime();
         index.expire(traffic.stampMs());

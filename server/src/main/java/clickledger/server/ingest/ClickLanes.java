@@ -1,0 +1,66 @@
+package clickledger.server.ingest;
+
+import clickledger.server.http.Call;
+import clickledger.server.http.Caller;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Keeps senders that replay their clicks apart from the others. A message to a shard waits as a whole while its old ids
+ * are read from files. So tokens whose recent clicks were largely duplicates have messages and limits of their own.
+ */
+final class ClickLanes {
+    /** Ordinary retries are a few in a hundred. */
+    private static final double REPLAYING_SHARE = 0.15;
+
+    /** About how many of a token's latest clicks its share of duplicates stands for. */
+    private static final double RECENT_CLICKS = 1000;
+
+    /** Two threads may lose each other's update, which costs one sample. */
+    private static final class Sender {
+        volatile double duplicateShare;
+    }
+
+    private final Intake<ClickPart> ordinary;
+    private final Intake<ClickPart> replays;
+
+    /** By the token's name. */
+    private final Map<String, Sender> senders = new ConcurrentHashMap<>();
+
+    ClickLanes(Supplier<Intake<ClickPart>> lanes) {
+        ordinary = lanes.get();
+        replays = lanes.get();
+    }
+
+    void admit(Caller caller) {
+        laneOf(senderOf(caller)).admit();
+    }
+
+    CompletableFuture<WriteAnswer> take(Call call, ClickReader reader) {
+        Sender sender = senderOf(call.caller());
+        return laneOf(sender).take(call, reader).thenApply(answer -> {
+            int stored = answer.accepted() + answer.duplicate();
+            double share = sender.duplicateShare;
+            sender.duplicateShare = share + (answer.duplicate() - share * stored) / Math.max(RECENT_CLICKS, stored);
+            return answer;
+        });
+    }
+
+    int unansweredItems() {
+        return ordinary.unansweredItems() + replays.unansweredItems();
+    }
+
+    GatewayReport report() {
+        return ordinary.report().plus(replays.report());
+    }
+
+    private Sender senderOf(Caller caller) {
+        return senders.computeIfAbsent(caller.name(), _ -> new Sender());
+    }
+
+    private Intake<ClickPart> laneOf(Sender sender) {
+        return sender.duplicateShare > REPLAYING_SHARE ? replays : ordinary;
+    }
+}
