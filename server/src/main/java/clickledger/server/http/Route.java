@@ -1,6 +1,5 @@
 package clickledger.server.http;
 
-import java.util.function.Consumer;
 import clickledger.core.tokens.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

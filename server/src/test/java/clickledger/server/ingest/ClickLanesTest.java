@@ -49,7 +49,8 @@ class ClickLanesTest {
                 refused = answer.isDone();
             }
 
-            assertThat(other.post("/v1/clicks", clicksOnOneShard("new", 10)).status()).isEqualTo(200);
+            assertThat(other.post("/v1/clicks", clicksOnOneShard("new", 10)).status())
+                    .isEqualTo(200);
             releases.forEach(Runnable::run);
         }
     }
@@ -65,6 +66,9 @@ class ClickLanesTest {
     }
 
     private static String clicksOnOneShard(String prefix, int count) {
-        return GatewayTest.idsOn(0, prefix).limit(count).map(TestClient::click).collect(Collectors.joining(",", "[", "]"));
+        return GatewayTest.idsOn(0, prefix)
+                .limit(count)
+                .map(TestClient::click)
+                .collect(Collectors.joining(",", "[", "]"));
     }
 }

@@ -265,16 +265,12 @@ final class CuckooTable {
         for (int line = 0; line < lines; line++) {
             Line.forgetStrays(memory, line);
         }
+        byte[] hasExpired = new byte[Line.TAGS];
+        for (int tag = 0; tag < Line.TAGS; tag++) {
+            hasExpired[tag] = (byte) (groupOffset(tag << Line.FINGERPRINT_BITS) < expired ? 1 : 0);
+        }
         for (int line = 0; line < lines; line++) {
-            for (int index = counts[line] - 1; index >= 0; index--) {
-                int entry = Line.get(memory, line, index);
-                if (groupOffset(entry) < expired) {
-                    removeAt(line, index);
-                    size--;
-                } else {
-                    noteIfStray(line, entry);
-                }
-            }
+            sweepLine(line, hasExpired);
         }
         for (int i = overflow.size() - 1; i >= 0; i--) {
             if (groupOffset((int) overflow.getLong(i)) < expired) {
@@ -283,6 +279,24 @@ final class CuckooTable {
             }
         }
         firstSegment = segment;
+    }
+
+    /** Which entries go and which are strays can't be predicted, so they are first gathered as bits. */
+    private void sweepLine(int line, byte[] hasExpired) {
+        int going = 0;
+        int strays = 0;
+        for (int index = 0; index < counts[line]; index++) {
+            int entry = Line.get(memory, line, index);
+            going |= hasExpired[entry >>> Line.FINGERPRINT_BITS] << index;
+            strays |= (entry & Line.STRAY) << index;
+        }
+        for (strays &= ~going; strays != 0; strays &= strays - 1) {
+            noteIfStray(line, Line.get(memory, line, Integer.numberOfTrailingZeros(strays)));
+        }
+        size -= Integer.bitCount(going);
+        for (; going != 0; going ^= Integer.highestOneBit(going)) {
+            removeAt(line, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(going));
+        }
     }
 
     /** How many tags the segments up to this one take. It must not be more than there are. */

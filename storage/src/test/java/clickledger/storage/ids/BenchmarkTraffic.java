@@ -65,7 +65,7 @@ final class BenchmarkTraffic {
             if (draw >= 300 || ids == 0) {
                 id = ids++;
             } else if (mix == Mix.REPLAY) {
- id = ids - 1 - Math.max(0, reach / 2 - replayed++);
+                id = ids - 1 - Math.max(0, reach / 2 - replayed++);
             } else {
                 long back = draw < 5 ? random.nextLong(reach) : (long) (random.nextExponential() * RECENT_IDS);
                 id = ids - 1 - Math.min(back, reach - 1);

@@ -1,6 +1,5 @@
 package clickledger.storage.ids;
 
-import clickledger.storage.ids.BenchmarkTraffic.Mix;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdCheckpoint;
@@ -10,6 +9,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
+import clickledger.storage.ids.BenchmarkTraffic.Mix;
 import com.sun.management.OperatingSystemMXBean;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.management.ManagementFactory;
