@@ -48,6 +48,8 @@ A checkpoint must hold the undelivered batches, so those are summed after all. I
 cluster's profile that summing was 4% of the cost of `Changes`.
 
 Two counters, of rows and of salted changes, follow from the sums, and must be alike on every replica. So the leader logs what it adds to them.
+At first it counted a row as that left the table, so the counters still moved at the second tick after the last click. One simulated schedule read two
+replicas on either side of that tick. Now a row counts from its first change, and the next entry has it.
 
 ### The table's size
 

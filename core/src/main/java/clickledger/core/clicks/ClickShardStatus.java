@@ -36,7 +36,7 @@ public record ClickShardStatus(
      *
      * @param late clicks that were late
      * @param salted clicks that travelled inside a partial count
-     * @param deltaRows rows sent to ledger shards. Leaders log these two, and a change of leader can miscount a batch
+     * @param deltaRows rows sent to ledger shards. Leaders log these two, and a change of leader can leave out an entry's
      */
     public record Counters(
             long attempts,

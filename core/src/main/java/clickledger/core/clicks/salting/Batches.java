@@ -81,10 +81,9 @@ public final class Batches {
     public void lead(boolean nowLeading) {
         leading = nowLeading;
         if (leading) {
-            sumThrough(Long.MAX_VALUE);
+            sumAll();
             // Earlier leaders have logged these.
             open.takeCounts();
-            sumAll();
         }
     }
 

@@ -40,7 +40,7 @@ final class OpenBatch {
         salting = spec.salting();
         // Small segments, as in tests and simulations, get as few slots, so that sums are displaced there too.
         int segmentBits = Integer.SIZE - Integer.numberOfLeadingZeros(spec.segmentRows());
-        recent = new RecentSums(Math.clamp(segmentBits - 3, 1, maxSlotBits), this::appendRecent);
+        recent = new RecentSums(Math.clamp(segmentBits - 3, 1, maxSlotBits), this::append);
         parts = new ByteWriter[spec.ledgerShards()];
         for (int i = 0; i < parts.length; i++) {
             parts[i] = new ByteWriter(64);
@@ -52,10 +52,11 @@ final class OpenBatch {
         if (salting == ClusterSpec.Salting.HOT) {
             recent.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
         } else if (salting == ClusterSpec.Salting.ALL) {
-            partials.add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
+            rows += partials.add(advertiserId, adId, minute, billingPeriod, kind, costMicros) ? 1 : 0;
             saltedChanges++;
         } else {
             append(advertiserId, adId, Sums.slice(minute, billingPeriod, kind), 1, costMicros);
+            rows++;
         }
     }
 
@@ -77,17 +78,13 @@ final class OpenBatch {
         return closed;
     }
 
-    /** Since the last call. */
+    /** Of the changes since the last call. Closing the batch adds nothing, so an idle shard's counters stand still. */
     RowCounts takeCounts() {
-        RowCounts counts = new RowCounts(saltedChanges, rows);
+        RowCounts counts =
+                salting == ClusterSpec.Salting.HOT ? recent.takeCounts() : new RowCounts(saltedChanges, rows);
         saltedChanges = 0;
         rows = 0;
         return counts;
-    }
-
-    private void appendRecent(long advertiserId, long adId, long slice, long count, long costMicros) {
-        saltedChanges += count & ((1 - count) >> (Long.SIZE - 1));
-        append(advertiserId, adId, slice, count, costMicros);
     }
 
     private void append(long advertiserId, long adId, long slice, long count, long costMicros) {
@@ -102,6 +99,5 @@ final class OpenBatch {
                 count,
                 costMicros);
         full |= part.size() >= FULL_PART_BYTES;
-        rows++;
     }
 }

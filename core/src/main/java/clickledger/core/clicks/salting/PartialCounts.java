@@ -24,11 +24,13 @@ final class PartialCounts {
     private int keys;
     private int changes;
 
-    void add(long advertiserId, long adId, int minute, int period, int kind, long costMicros) {
+    /** Tells whether the change began a sum. */
+    boolean add(long advertiserId, long adId, int minute, int period, int kind, long costMicros) {
         long slice = Sums.slice(minute, period, kind);
         int slot = slotOf(advertiserId, adId, slice);
         int at = (slots[slot] - 1) * SUM_LONGS;
-        if (at < 0) {
+        boolean isFirst = at < 0;
+        if (isFirst) {
             at = keys * SUM_LONGS;
             slots[slot] = ++keys;
             sums[at + ADVERTISER] = advertiserId;
@@ -43,6 +45,7 @@ final class PartialCounts {
         sums[at + COUNT]++;
         sums[at + COST] += costMicros;
         changes++;
+        return isFirst;
     }
 
     /** Whether to drain now, to bound memory and keep every sum within 64 bits. */

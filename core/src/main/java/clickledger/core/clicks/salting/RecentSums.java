@@ -31,6 +31,12 @@ final class RecentSums {
     private int held;
     private int changes;
 
+    /** For {@link #takeCounts}: the changes, and those that were the first and the second of a sum. */
+    private long counted;
+
+    private long firsts;
+    private long seconds;
+
     /** Keeps the compiler from dropping the loads that fetch a block's slots. */
     @SuppressWarnings("unused")
     private long fetched;
@@ -61,6 +67,16 @@ final class RecentSums {
         return changes >= MAX_CHANGES;
     }
 
+    /** Of the changes since the last call. A sum counts as a row from its first change on. */
+    RowCounts takeCounts() {
+        flush();
+        RowCounts counts = new RowCounts(counted - firsts + seconds, firsts);
+        counted = 0;
+        firsts = 0;
+        seconds = 0;
+        return counts;
+    }
+
     /** Short loops without a branch on the data, so that the slots' cache misses overlap. */
     private void flush() {
         long sum = 0;
@@ -79,6 +95,7 @@ final class RecentSums {
         for (int i = 0; i < displaced; i++) {
             give(block, places[i]);
         }
+        counted += held;
         held = 0;
     }
 
@@ -89,7 +106,10 @@ final class RecentSums {
         long other = (difference | -difference) >> (Long.SIZE - 1);
         long count = slots[slot + COUNT];
         long cost = slots[slot + COST];
-        slots[slot + COUNT] = (count & ~other) + 1;
+        long earlier = count & ~other;
+        firsts += (earlier - 1) >>> (Long.SIZE - 1);
+        seconds += ((earlier ^ 1) - 1) >>> (Long.SIZE - 1);
+        slots[slot + COUNT] = earlier + 1;
         slots[slot + COST] = (cost & ~other) + block[change + COST];
         block[change + COUNT] = count & other;
         block[change + COST] = cost;

@@ -3,6 +3,7 @@ package clickledger.core.clicks.salting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.DeltaRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ClusterSpec.Salting;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class BatchesTest {
@@ -61,6 +63,31 @@ class BatchesTest {
         assertThat(ofOther.tailMap(delivered, false)).isEqualTo(ofLeader.tailMap(delivered, false));
     }
 
+    @ParameterizedTest
+    @EnumSource(Salting.class)
+    void rowsAreCountedBeforeTheirBatchCloses(Salting salting) {
+        List<Long> sums = new ArrayList<>();
+        Batches leader = new Batches(spec(salting, 8000), new HeavyHitters(HeavyHitters.State.empty()), parts -> {
+            for (DeltaBatch part : parts) {
+                for (DeltaRows row = new DeltaRows(part.rows()); row.next(); ) {
+                    sums.add(row.count());
+                }
+            }
+        });
+        leader.lead(true);
+        add(new Random(1), 5001, leader);
+
+        RowCounts counts = leader.takeCounts();
+        leader.close(1, 0, 0);
+
+        long salted = sums.stream()
+                .filter(count -> count > 1 || salting == Salting.ALL)
+                .mapToLong(count -> count)
+                .sum();
+        assertThat(counts).isEqualTo(new RowCounts(salted, sums.size()));
+        assertThat(leader.takeCounts()).isEqualTo(RowCounts.NONE);
+    }
+
     @Test
     void aFollowerNeverSumsABatchThatIsDelivered() {
         Batches follower = batches(Salting.HOT, ofOther);
@@ -97,6 +124,11 @@ class BatchesTest {
         return added;
     }
 
+    private static ClusterSpec spec(Salting salting, int segmentRows) {
+        BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, 0, 0);
+        return new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, segmentRows);
+    }
+
     private static void add(Random random, int changes, Batches... replicas) {
         for (int i = 0; i < changes; i++) {
             long adId = 1L + random.nextInt(random.nextBoolean() ? 3 : 5000);
@@ -114,9 +146,7 @@ class BatchesTest {
     }
 
     private static Batches batches(Salting salting, int segmentRows, NavigableMap<Long, List<String>> made) {
-        BillingCalendar calendar = BillingCalendar.of(ZoneOffset.UTC, 0, 0);
-        ClusterSpec spec = new ClusterSpec("test", 0, true, calendar, "USD", 2, 1, 3, salting, 42, segmentRows);
-        return new Batches(spec, new HeavyHitters(HeavyHitters.State.empty()), parts -> {
+        return new Batches(spec(salting, segmentRows), new HeavyHitters(HeavyHitters.State.empty()), parts -> {
             long number = parts.getFirst().number();
             assertThat(made.tailMap(number)).as("batches come in order").isEmpty();
             for (DeltaBatch part : parts) {
