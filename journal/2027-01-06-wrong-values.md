@@ -34,6 +34,19 @@ decoding bug on every replica it would have left no checkpoint to start from. No
 
 Found by reading: a batch's row for another shard's advertiser, or for ad 0, could never be adjusted, so its day never sealed. A cut-off row stopped every ledger replica. A publish now leaves such rows out.
 
+## Reading locators back
+
+`DISGUISED_LOCATOR follower seed 1` lost a story for good. Two traces showed two ways past the vote: restarts lost the second checksums, and an empty replica copied the wrong file.
+
+| option | verdict |
+|---|---|
+| Take the second checksum from the file on demand | Not built: the copy would still outvote the sound replica |
+| Prove the locator against the archive after the seal | Not built: stories would be wrong until then, and every id would be hashed again |
+| Read it back, and compute the expected digest in a pass of its own | About 9 ns a row, with much noise |
+| Read it back, and sum the expected digest while the entries are made | Chosen: about 7 ns a row (22 became 29), on the checkpoint's thread |
+
+The figures are thread CPU time for a million rows in a store on the heap, on a busy machine. The two locator plants now end at the read-back, so they no longer reach the vote or the second checksum.
+
 ## Wrong guesses
 
 - I first had the writer delete its rejected file. But that file is how a restarted replica knows to doubt the leader's digests.

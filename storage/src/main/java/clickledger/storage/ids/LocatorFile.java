@@ -4,6 +4,7 @@ import clickledger.core.clicks.ids.Decision;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ final class LocatorFile implements Locator {
 
     private static final int HEADER_INTS = 2;
     private static final int SCAN_ENTRIES = 16_384;
+    private static final int SCAN_BUCKETS = SCAN_ENTRIES >> BUCKET_ROW_BITS;
 
     private static final int LATEST_CLICK = 0;
     private static final int LATEST_DUPLICATE = 1;
@@ -108,13 +110,48 @@ final class LocatorFile implements Locator {
         }
         int bucketBits = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(largest) - BUCKET_ROW_BITS);
         int[] directory = directoryOf(marks, moves, bucketBits);
-        byte[] entries = entriesOf(marks, moves, bucketBits, directory.clone());
+        byte[] entries = new byte[directory[directory.length - 1] * ENTRY_BYTES];
+        long digest = fill(entries, marks, moves, bucketBits, directory.clone());
+        FileRef written;
         try (CheckedFile.Writer file = new CheckedFile.Writer(store, name)) {
             Formats.writeInts(file, Formats.VERSION, bucketBits);
             Formats.writeInts(file, directory);
             file.write(entries);
-            return file.finish();
+            written = file.finish();
         }
+        // Once a checkpoint names it, a replica that catches up may copy it, and then no majority contradicts it.
+        CheckedFile stored = new CheckedFile(store, written);
+        if (!startsWith(stored, bucketBits, directory) || new LocatorFile(stored, false).digest(directory) != digest) {
+            // Its checksum may be the right file's, so it could pass for that one.
+            store.delete(name);
+            throw new IllegalStateException(name + " differed from its segment when it was read back");
+        }
+        return written;
+    }
+
+    private static boolean startsWith(CheckedFile file, int bucketBits, int[] directory) {
+        return Arrays.equals(Formats.readInts(file, 0, HEADER_INTS), new int[] {Formats.VERSION, bucketBits})
+                && Arrays.equals(Formats.readInts(file, HEADER_INTS * Integer.BYTES, directory.length), directory);
+    }
+
+    /** Of the stored entries, each with its bucket, in any order. */
+    private long digest(int[] directory) {
+        long digest = 0;
+        for (int first = 0; first < directory.length - 1; first += SCAN_BUCKETS) {
+            int end = Math.min(directory.length - 1, first + SCAN_BUCKETS);
+            byte[] entries = readEntries(directory[first], directory[end]);
+            for (int bucket = first; bucket < end; bucket++) {
+                int endAt = (directory[bucket + 1] - directory[first]) * ENTRY_BYTES;
+                for (int at = (directory[bucket] - directory[first]) * ENTRY_BYTES; at < endAt; at += ENTRY_BYTES) {
+                    digest += digestOf(bucket, entryAt(entries, at));
+                }
+            }
+        }
+        return digest;
+    }
+
+    private static long digestOf(int bucket, long entry) {
+        return HashCommon.mix(((long) bucket << IdHash.BITS) + entry);
     }
 
     /** The rows that are the last valid attempt in the segment of some id with this hash, newest first: a missed duplicate leaves an id two. */
@@ -233,21 +270,28 @@ final class LocatorFile implements Locator {
         return directory;
     }
 
-    /** {@code next} starts as the directory. Moves come first, so that a reader never sees an id twice. */
-    private static byte[] entriesOf(RowMarks marks, long[] moves, int bucketBits, int[] next) {
-        byte[] entries = new byte[next[next.length - 1] * ENTRY_BYTES];
+    /**
+     * Returns the entries' {@link #digest}. {@code next} starts as the directory. Moves come first, so that a reader never
+     * sees an id twice.
+     */
+    private static long fill(byte[] entries, RowMarks marks, long[] moves, int bucketBits, int[] next) {
+        long digest = 0;
         for (long move : moves) {
             long entry = entry(move, MOVED, move & ~IdHash.MASK, bucketBits);
-            Words.setSix(entries, next[HashRange.top(move, bucketBits)]++ * ENTRY_BYTES, entry);
+            int bucket = HashRange.top(move, bucketBits);
+            Words.setSix(entries, next[bucket]++ * ENTRY_BYTES, entry);
+            digest += digestOf(bucket, entry);
         }
         for (int row = 0; row < marks.count(); row++) {
             long mark = marks.marks()[row];
             if (RowMarks.kindOf(mark) != RowMarks.VERDICT) {
                 long entry = entry(mark, PLACES[RowMarks.stateOf(mark)] & KIND_MASK, row, bucketBits);
-                Words.setSix(entries, next[bucketOf(mark, bucketBits)]++ * ENTRY_BYTES, entry);
+                int bucket = bucketOf(mark, bucketBits);
+                Words.setSix(entries, next[bucket]++ * ENTRY_BYTES, entry);
+                digest += digestOf(bucket, entry);
             }
         }
-        return entries;
+        return digest;
     }
 
     private static int bucketOf(long mark, int bucketBits) {

@@ -1,0 +1,86 @@
+package clickledger.storage.ids;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.core.io.CheckedFile;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LocatorFileTest {
+    private static final int[] STATES = {
+        RowMarks.INVALID,
+        RowMarks.CLICK,
+        RowMarks.DUPLICATE,
+        RowMarks.VERDICT,
+        RowMarks.CLICK | RowMarks.REPLACED,
+        RowMarks.DUPLICATE | RowMarks.REPLACED
+    };
+
+    /** The small file has each of its bits flipped in turn. The large one is read back in several pieces. */
+    @ParameterizedTest
+    @CsvSource({"100, 1", "40000, 9973"})
+    void aFileThatPassesItsChecksumsWithOneWrongBitIsRefusedAndDeleted(int rows, int bitsApart) {
+        Random random = new Random(rows);
+        RowMarks marks = new RowMarks(
+                random.longs(rows)
+                        .map(hash -> (hash & IdHash.MASK) | STATES[random.nextInt(STATES.length)])
+                        .toArray(),
+                rows);
+        long[] moves = random.longs(10).map(hash -> (hash & IdHash.MASK) | 3).toArray();
+        MemoryFileStore sound = new MemoryFileStore();
+        CheckedFile right = new CheckedFile(sound, LocatorFile.write(sound, 0, marks, moves));
+
+        for (int bit = 0; bit < right.length() * Byte.SIZE; bit += bitsApart) {
+            byte[] wrong = right.read(0, (int) right.length());
+            wrong[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            FileStore store = new Substituting(new MemoryFileStore(), wrong);
+
+            assertThatThrownBy(() -> LocatorFile.write(store, 0, marks, moves), "bit %d", bit)
+                    .hasMessage("ids-0000000000.locator differed from its segment when it was read back");
+            assertThat(store.list()).isEmpty();
+        }
+    }
+
+    /** Stores this content with sound checksums, whatever is written. */
+    private record Substituting(FileStore files, byte[] content) implements FileStore {
+        @Override
+        public Sink create(String name) {
+            return new Sink() {
+                @Override
+                public void write(byte[] bytes, int offset, int length) {}
+
+                @Override
+                public FileRef finish() {
+                    try (Sink file = new CheckedFile.Writer(files, name)) {
+                        file.write(content);
+                        return file.finish();
+                    }
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+
+        @Override
+        public void read(String name, long position, byte[] into, int offset, int length) {
+            files.read(name, position, into, offset, length);
+        }
+
+        @Override
+        public List<String> list() {
+            return files.list();
+        }
+
+        @Override
+        public void delete(String name) {
+            files.delete(name);
+        }
+    }
+}
