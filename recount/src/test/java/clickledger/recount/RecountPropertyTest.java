@@ -95,7 +95,7 @@ class RecountPropertyTest {
     }
 
     static IntStream seedsOfLookups() {
-        return IntStream.range(0, Integer.getInteger("recount.seeds", 2));
+        return IntStream.range(0, Integer.getInteger("recount.seeds", 4));
     }
 
     /** Each id gets only the old rows that its own rows ask for. Then those alone must do for an auditor. */
@@ -104,8 +104,9 @@ class RecountPropertyTest {
     void looksUpTheOldRowsThatAnExportNeeds(int seed) throws IOException {
         LocalDate period = period(seed);
         PeriodBorders borders = borders(seed);
-        List<Row> log = log(seed, Integer.getInteger("recount.ids", 1500));
-        List<SegmentFiles> manifest = StoredArchive.write(log, folder, () -> 1 + random.nextInt(600));
+        boolean many = seed % 8 < 2;
+        List<Row> log = log(seed, many ? Integer.getInteger("recount.ids", 1500) : 8);
+        List<SegmentFiles> manifest = StoredArchive.write(log, folder, () -> 1 + random.nextInt(many ? 600 : 1));
         Model model = new Model(log, NEW_YORK, borders.graceMs());
         // With no room for indexes it scans the old days.
         Limits limits = new Limits(1, 256 << 20, 256 << 20, 3_000_000, seed % 4 == 1 ? Long.MAX_VALUE / 2 : 0);
