@@ -23,7 +23,9 @@ The first lay in 1 of 1,120 runs. A new plant needs hundreds of seeds once, and 
 
 In 11 of the 560 runs amid faults, a node other than the planted one was outvoted. In the four that we traced, a replica had copied the wrong state
 before the comparison, which made it the majority's. Three of them ended with a wrong story, a failing preview or a failing replica, from a wrong locator or verdict run.
-After the fixes, 37 of 1,800 runs amid faults still fail (`-Dwrong.schedules=120`), at least 20 of them from a wrong locator. We didn't trace those.
+After the fixes, 37 of 1,800 runs amid faults still fail (`-Dwrong.schedules=120`), 27 of them from a wrong locator.
+In three, with a wrong ledger entry, a day never sealed. We traced one: the outvoted replica restarted before it had copied, forgot that it was wrong, and was copied itself.
+The recount's correction then had no effect. Storing the fact that a replica was outvoted would close that way.
 
 | option | why it wasn't built |
 |---|---|
