@@ -449,5 +449,8 @@ The next million found three more, in a few hundred thousand schedules each:
 My first change for seed 3862958 only let a replica with an untrimmed log replay it. I knew that it left the case of two trimmed logs, and thought that rare. The next
 million hit it three times (seeds 5400945, 5753400 and 5981654), each time leaving a shard with no whole checkpoint. It needs files whose bytes differ under one name.
 
+Keeping the replaced files had a fault of its own, which 924,000 further schedules showed twice (5356765, 5702453): a crash between writing the copied checkpoint and deleting
+the mark put the old files back under the new checkpoint. The old checkpoint is now set aside with its files, so one that is in place is always whole.
+
 One case remains, by reasoning alone. A newcomer that is a voter without knowing it, and is cut off for long enough, still gives way to its old log. If another voter is lost
 before the next change, the shard stalls, and loses nothing.

@@ -102,6 +102,7 @@ class RecoveryTest {
             node.expectDamage();
             node.start();
             node.dataDisk().replace(SHARD + "/copying", new byte[] {1});
+            node.dataDisk().rename(SHARD + "/checkpoint", SHARD + "/displaced/own.checkpoint");
             node.dataDisk().rename(SHARD + "/files/numbers-0", SHARD + "/displaced/numbers-0");
             node.dataDisk().replace(SHARD + "/files/numbers-0", new byte[9]);
         }

@@ -261,7 +261,11 @@ final class Recovery {
                             return copier.copyFromAny(file, 0);
                         })
                         .thenApply(fetched -> {
-                            stoppedForOldFile |= fetched && walksOldPart && suspects.contains(file.name());
+                            stoppedForOldFile |= fetched
+                                    && suspects.contains(file.name())
+                                    && (walksOldPart
+                                            || (own != null
+                                                    && oldParts(own.files()).contains(file)));
                             return fetched;
                         });
             };

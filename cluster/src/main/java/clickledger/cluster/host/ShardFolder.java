@@ -19,6 +19,8 @@ final class ShardFolder {
     /** The content of the file {@code copying}. Release 0.2.0 left it empty, and kept nothing that a copy replaced. */
     private static final byte[] UNDOABLE = {1};
 
+    private static final String OWN_CHECKPOINT = "own.checkpoint";
+
     private final Disk disk;
     private final ShardId shard;
     private volatile @Nullable StoredCheckpoint checkpoint;
@@ -129,9 +131,15 @@ final class ShardFolder {
      */
     synchronized void displace(String file) throws IOException {
         checkpoint = null;
-        if (!isCopying()) {
+        // While a copy can be undone, a checkpoint in its place is always whole: its own, or the copy that was
+        // finished.
+        boolean isWhole = isUndoable() && disk.exists(shard + "/checkpoint");
+        if (!isCopying() || isWhole) {
             disk.delete(displaced());
             disk.replace(shard + "/copying", UNDOABLE);
+            if (disk.exists(shard + "/checkpoint")) {
+                disk.rename(shard + "/checkpoint", displaced() + "/" + OWN_CHECKPOINT);
+            }
         }
         String aside = displaced() + "/" + file;
         if (disk.exists(aside)) {
@@ -146,18 +154,31 @@ final class ShardFolder {
 
     /** Makes its own checkpoint good again, and says whether there was a copy to undo. */
     synchronized boolean undoCopy() throws IOException {
-        if (disk.sizeBytes(shard + "/copying") != UNDOABLE.length) {
+        if (!isUndoable()) {
             return false;
         }
-        for (String file : disk.list(displaced())) {
-            disk.delete(pathOf(file));
-            if (disk.sizeBytes(displaced() + "/" + file) > 0) {
-                disk.rename(displaced() + "/" + file, pathOf(file));
+        if (!disk.exists(shard + "/checkpoint")) {
+            for (String file : disk.list(displaced())) {
+                if (!file.equals(OWN_CHECKPOINT)) {
+                    putBack(file, pathOf(file));
+                }
             }
+            putBack(OWN_CHECKPOINT, shard + "/checkpoint");
         }
         disk.delete(shard + "/copying");
         disk.delete(displaced());
         return true;
+    }
+
+    private boolean isUndoable() {
+        return disk.sizeBytes(shard + "/copying") == UNDOABLE.length;
+    }
+
+    private void putBack(String name, String path) throws IOException {
+        disk.delete(path);
+        if (disk.sizeBytes(displaced() + "/" + name) > 0) {
+            disk.rename(displaced() + "/" + name, path);
+        }
     }
 
     private String displaced() {

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.replica.ShardId;
@@ -45,6 +46,27 @@ class ShardFolderTest {
         assertThat(folder.usable()).isPresent();
         assertThat(disk.peek(folder.pathOf("own"))).containsExactly(1);
         assertThat(disk.exists(folder.pathOf("lost"))).isFalse();
+    }
+
+    @Test
+    void aCopyWhoseCheckpointWasWrittenStays() throws IOException {
+        ShardFolder folder = new ShardFolder(disk, ShardId.CONTROL);
+        folder.writeCheckpoint(new StoredCheckpoint(Base.EMPTY, new byte[] {1}, List.of()));
+        disk.replace(folder.pathOf("own"), new byte[] {1});
+        folder.displace("own");
+        disk.replace(folder.pathOf("own"), new byte[] {2});
+        disk.onStep(step -> {
+            if (step.contains("deletes") && step.endsWith("/copying")) {
+                throw new IllegalStateException("killed");
+            }
+        });
+        assertThatThrownBy(() -> folder.writeCheckpoint(new StoredCheckpoint(Base.EMPTY, new byte[] {2}, List.of())))
+                .hasMessage("killed");
+        disk.onStep(_ -> {});
+
+        assertThat(folder.undoCopy()).isTrue();
+        assertThat(folder.usable().orElseThrow().state()).containsExactly(2);
+        assertThat(disk.peek(folder.pathOf("own"))).containsExactly(2);
     }
 
     @Test
