@@ -13,11 +13,16 @@ sealed interface Ending {
     /**
      * Its state is wrong or can't be decoded, so it must not start from its own checkpoint again.
      *
+     * @param outvoted whether a majority found that. A state that only can't be decoded may suit another release
      * @param disguisedFile one that is wrong, though it has the right size and CRC-32C
      */
-    record Disowned(Derived kind, String reason, @Nullable String disguisedFile) implements Ending {
+    record Disowned(
+            Derived kind,
+            String reason,
+            boolean outvoted,
+            @Nullable String disguisedFile) implements Ending {
         Disowned(Derived kind, String reason) {
-            this(kind, reason, null);
+            this(kind, reason, false, null);
         }
     }
 

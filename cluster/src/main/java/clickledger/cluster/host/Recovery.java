@@ -94,12 +94,22 @@ final class Recovery {
         COPIED
     }
 
-    /** Fails if it needs a copy that no node in reach can give; the caller tries again. */
+    /**
+     * Fails if it needs a copy that no node in reach can give; the caller tries again.
+     *
+     * @param trustOnceLoaded asked after the checkpoint has been read
+     */
     CompletableFuture<Outcome> prepare(
-            RaftMember member, Replica.Factory factory, FileStore store, Pacer.Pace pace, Trust.Level trust) {
+            RaftMember member,
+            Replica.Factory factory,
+            FileStore store,
+            Pacer.Pace pace,
+            Supplier<Trust.Level> trustOnceLoaded) {
         Attempt attempt = new Attempt(member, factory, store, pace);
-        return load().thenCompose(
-                        copying -> copying || trust == Trust.Level.FULL ? attempt.run(copying) : attempt.replace(trust))
+        return load().thenCompose(copying -> {
+                    Trust.Level trust = trustOnceLoaded.get();
+                    return copying || trust == Trust.Level.FULL ? attempt.run(copying) : attempt.replace(trust);
+                })
                 .thenApply(_ -> {
                     present.clear();
                     copied.clear();

@@ -75,7 +75,7 @@ final class ReplicaKeeper {
         this.spread = spread;
         loop = services.loop();
         folder = new ShardFolder(services.machine().data(), shard);
-        trust = new Trust(services, shard);
+        trust = new Trust(services, folder);
         recovery = new Recovery(services, shard, folder, suspects);
         invitedUntilMs = loop.elapsedMs();
     }
@@ -111,7 +111,8 @@ final class ReplicaKeeper {
     /** Its checkpoint, unless it has none or knows that it is wrong. For any thread. */
     @Nullable
     StoredCheckpoint offer() {
-        return trust.isDisowned() ? null : folder.checkpoint();
+        StoredCheckpoint own = folder.checkpoint();
+        return trust.isDisowned() || folder.outvoted() != null ? null : own;
     }
 
     void invited() {
@@ -187,11 +188,11 @@ final class ReplicaKeeper {
                 .thenCompose(ending -> {
                     if (ending instanceof Ending.Disowned wrong) {
                         services.incidents().replicaFailed();
-                        trust.disown(wrong);
-                        if (wrong.disguisedFile() != null) {
-                            recovery.disguised.add(wrong.disguisedFile());
-                        }
+                        disown(wrong);
                     }
+                    return trust.store().thenApply(_ -> ending);
+                })
+                .thenCompose(ending -> {
                     RaftMember member = member();
                     if (member != null && member.failure().isDone()) {
                         return closeMember()
@@ -203,6 +204,22 @@ final class ReplicaKeeper {
                         default -> Steps.done();
                     };
                 });
+    }
+
+    private void disown(Ending.Disowned wrong) {
+        trust.disown(wrong);
+        if (wrong.disguisedFile() != null) {
+            recovery.disguised.add(wrong.disguisedFile());
+        }
+    }
+
+    /** The folder may show that it was outvoted before the node's restart. */
+    private Trust.Level trustOnceLoaded() {
+        Outvoted note = folder.outvoted();
+        if (note != null && !trust.isDisowned()) {
+            disown(note.ending());
+        }
+        return trust.level();
     }
 
     private CompletableFuture<RaftMember> openMember() {
@@ -242,7 +259,7 @@ final class ReplicaKeeper {
                                     replicas,
                                     store,
                                     services.catchUpPace().until(cancelled),
-                                    trust.level())
+                                    this::trustOnceLoaded)
                             .thenAccept(trust::prepared)
                             .thenCompose(_ -> cancelled.getAsBoolean()
                                     ? CompletableFuture.completedFuture(new Ending.Closed())

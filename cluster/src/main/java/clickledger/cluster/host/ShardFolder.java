@@ -5,6 +5,7 @@ import clickledger.cluster.machine.SmallFile;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
@@ -24,6 +25,7 @@ final class ShardFolder {
     private final Disk disk;
     private final ShardId shard;
     private volatile @Nullable StoredCheckpoint checkpoint;
+    private volatile @Nullable Outvoted outvoted;
     private volatile boolean damaged;
 
     ShardFolder(Disk disk, ShardId shard) {
@@ -73,11 +75,44 @@ final class ShardFolder {
         checkpoint = null;
         damaged = false;
         try {
-            checkpoint = usable().orElse(null);
+            StoredCheckpoint found = usable().orElse(null);
+            // First, since other threads offer the checkpoint as soon as it is set.
+            outvoted = noteAgainst(found);
+            checkpoint = found;
         } catch (DamagedFileException | UnreadableException e) {
             damaged = true;
             throw new DamagedFileException(shard + "/checkpoint", e.toString());
         }
+    }
+
+    /** The note against its checkpoint that the last {@link #load} found, until another replaces that. It doesn't wait. */
+    @Nullable
+    Outvoted outvoted() {
+        return outvoted;
+    }
+
+    synchronized Done writeOutvoted(Outvoted note) throws IOException {
+        SmallFile.write(disk, outvotedPath(), FORMAT, note);
+        return Done.DONE;
+    }
+
+    /** An unfinished copy hides the checkpoint, but must still replace the file that the note names. */
+    private @Nullable Outvoted noteAgainst(@Nullable StoredCheckpoint own) throws IOException {
+        if (!disk.exists(outvotedPath()) || (own == null && !isCopying())) {
+            return null;
+        }
+        try {
+            return SmallFile.read(disk, outvotedPath(), FORMAT, Outvoted.class)
+                    .filter(note -> own == null || note.index() == own.index())
+                    .orElse(null);
+        } catch (DamagedFileException _) {
+            return new Outvoted(
+                    own == null ? -1 : own.index(), Derived.CHECKPOINT, "its state differs from a majority's", null);
+        }
+    }
+
+    private String outvotedPath() {
+        return shard + "/outvoted";
     }
 
     /** Whether the last {@link #load} met a damaged checkpoint. It doesn't wait. */
@@ -118,11 +153,15 @@ final class ShardFolder {
 
     synchronized void writeCheckpoint(StoredCheckpoint next) throws IOException {
         SmallFile.write(disk, shard + "/checkpoint", FORMAT, next);
+        if (disk.exists(outvotedPath())) {
+            disk.delete(outvotedPath());
+        }
         if (isCopying()) {
             disk.delete(shard + "/copying");
             disk.delete(displaced());
         }
         checkpoint = next;
+        outvoted = null;
     }
 
     /**
@@ -198,6 +237,7 @@ final class ShardFolder {
         deleteCheckpoint();
         disk.delete(shard + "/copying");
         disk.delete(displaced());
+        disk.delete(outvotedPath());
         disk.delete(shard + "/scrubbed");
         new ColdProgress(disk, shard).delete();
         disk.delete(filesOf(shard));

@@ -2,21 +2,23 @@ package clickledger.cluster.host;
 
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Derived;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How far a replica believes its own checkpoint, by how its runs have ended. It tells operators what was mended. None of it
- * is stored: after a restart of the node, the replica finds again what is wrong. It runs on the node's loop, except where a
- * method says otherwise.
+ * How far a replica believes its own checkpoint, by how its runs have ended. It tells operators what was mended. Only that
+ * it was {@link Outvoted} is stored: all else it finds again by itself after a restart of the node. It runs on the node's loop,
+ * except where a method says otherwise.
  */
 final class Trust {
     private static final Logger LOG = LoggerFactory.getLogger(Trust.class);
@@ -38,16 +40,19 @@ final class Trust {
 
     private final HostServices services;
     private final ShardId shard;
+    private final ShardFolder folder;
     private volatile Ending.@Nullable Disowned disowned;
     private volatile HostReport.@Nullable Halt halt;
+    private @Nullable Outvoted unstored;
     private long disownedAtMs;
     private int failuresInARow;
     private @Nullable Throwable lastFailure;
     private boolean failureIsUntold;
 
-    Trust(HostServices services, ShardId shard) {
+    Trust(HostServices services, ShardFolder folder) {
         this.services = services;
-        this.shard = shard;
+        this.folder = folder;
+        shard = folder.shard();
     }
 
     Level level() {
@@ -72,6 +77,29 @@ final class Trust {
         disowned = wrong;
         disownedAtMs = services.nowMs();
         failureIsUntold = false;
+        StoredCheckpoint own = folder.checkpoint();
+        if (wrong.outvoted() && own != null && folder.outvoted() == null) {
+            unstored = new Outvoted(own.index(), wrong.kind(), wrong.reason(), wrong.disguisedFile());
+        }
+    }
+
+    /** Between two runs. A note that can't be written holds up no copy, and the next call tries again. */
+    CompletableFuture<Done> store() {
+        Outvoted note = unstored;
+        if (note == null) {
+            return Steps.done();
+        }
+        return services.loop().blocking(() -> folder.writeOutvoted(note)).handle((_, failure) -> {
+            if (failure == null) {
+                unstored = null;
+            } else {
+                LOG.warn(
+                        "{} cannot note that it was outvoted: {}",
+                        shard,
+                        Refusal.unwrap(failure).toString());
+            }
+            return Done.DONE;
+        });
     }
 
     /** A disowned replica has not got another's state. */
@@ -114,6 +142,7 @@ final class Trust {
             }
             failuresInARow = 0;
             disowned = null;
+            unstored = null;
             halt = null;
         }
     }

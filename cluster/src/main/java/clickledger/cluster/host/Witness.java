@@ -130,7 +130,7 @@ final class Witness {
         } else if (heard.stream().anyMatch(digest -> Collections.frequency(heard, digest) >= majority)) {
             int fileEnd = claim.name().indexOf(WITH_DIGEST);
             String disguised = fileEnd < 0 ? null : claim.name().substring(0, fileEnd);
-            run.end(new Ending.Disowned(claim.kind(), claim.name() + " differs from a majority's", disguised));
+            run.end(new Ending.Disowned(claim.kind(), claim.name() + " differs from a majority's", true, disguised));
         }
     }
 }

@@ -23,7 +23,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
     private static final int VERSION = 2;
 
     private static final Pattern REPLICA_ENTRY =
-            Pattern.compile("(files|checkpoint|copying|displaced|scrubbed|moving|log|identity)(\\.[a-z]+)?");
+            Pattern.compile("(files|checkpoint|outvoted|copying|displaced|scrubbed|moving|log|identity)(\\.[a-z]+)?");
 
     public static Optional<DiskLabel> read(Disk data) throws IOException {
         return SmallFile.readUnlessDamaged(data, FILE, VERSION, DiskLabel.class);

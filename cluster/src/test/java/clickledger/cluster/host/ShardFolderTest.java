@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ShardFolderTest {
+    private static final Outvoted NOTE = new Outvoted(7, Derived.LEDGER_RUN, "it differs", "a");
+
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
 
     @Test
@@ -67,6 +70,56 @@ class ShardFolderTest {
         assertThat(folder.undoCopy()).isTrue();
         assertThat(folder.usable().orElseThrow().state()).containsExactly(2);
         assertThat(disk.peek(folder.pathOf("own"))).containsExactly(2);
+    }
+
+    @Test
+    void aNoteOutlastsAPowerCutAndAnUnfinishedCopyButNotTheNextCheckpoint() throws IOException {
+        ShardFolder folder = outvotedAt(7);
+        disk.cutPower();
+        assertThat(noteAtAStart()).isEqualTo(NOTE);
+        folder.displace("a");
+        assertThat(noteAtAStart()).isEqualTo(NOTE);
+        folder.undoCopy();
+        assertThat(noteAtAStart()).isEqualTo(NOTE);
+
+        folder.writeCheckpoint(checkpointAt(7));
+        assertThat(noteAtAStart()).isNull();
+    }
+
+    @Test
+    void aNoteOnAnotherCheckpointDoesNotCount() throws IOException {
+        outvotedAt(8);
+        assertThat(noteAtAStart()).isNull();
+    }
+
+    @Test
+    void aDamagedNoteCounts() throws IOException {
+        outvotedAt(7);
+        disk.flipBit(ShardId.CONTROL + "/outvoted");
+        assertThat(noteAtAStart()).isNotNull();
+    }
+
+    @Test
+    void aNoteIsDeletedWithItsFolder() throws IOException {
+        outvotedAt(7).delete();
+        assertThat(disk.paths(".*")).isEmpty();
+    }
+
+    private ShardFolder outvotedAt(long checkpointIndex) throws IOException {
+        ShardFolder folder = new ShardFolder(disk, ShardId.CONTROL);
+        folder.writeCheckpoint(checkpointAt(checkpointIndex));
+        folder.writeOutvoted(NOTE);
+        return folder;
+    }
+
+    private static StoredCheckpoint checkpointAt(long index) {
+        return new StoredCheckpoint(new Base(index, 1, Base.EMPTY.voters()), new byte[0], List.of());
+    }
+
+    private Outvoted noteAtAStart() throws IOException {
+        ShardFolder restarted = new ShardFolder(disk, ShardId.CONTROL);
+        restarted.load();
+        return restarted.outvoted();
     }
 
     @Test
