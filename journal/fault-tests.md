@@ -213,6 +213,39 @@ On one machine, three nodes of 0.2.0 were killed under 30,000 attempts/s, after 
 sender had seen confirmed were there. The generator's totals were exact for 40,001 advertisers; entries, invoices and the seal were unchanged; the exports
 of both releases verified; and a file and a rule that 0.2.0 had voided could be retracted. 0.2.0 then refused the folders.
 
+## After mending and the second redesign of the click's path
+
+2027-01-06. The JSON scanner, the packed messages, the lookup of old retries, the followers' sums, the Parquet writer, the recount of old voids,
+mending, outvoting and the overload limit were new. A model that wrote none of them ran `RemoteCheck`, with its checks unchanged, on separate machines.
+
+Each schedule struck a cluster of five and one of three at once. They had 4 cores a node, TLS, no primed JVMs, `log.keep=64m` and 250,000 attempts/s offered.
+Traffic went through tunnels on the same cores, so times are rough. A fault hit one node of three, and one or two of five. Each run ended with two sealed days.
+
+| build | seconds | faults | nodes | rows archived | recorded items confirmed | violations | mends |
+|---|---|---|---|---|---|---|---|
+| `652c4b1` | 80 | A power cut, a partition and an emptied disk | 5 | 20.5 million | 298,000 | none | none |
+| | | | 3 | 20.5 million | 240,000 | none | none |
+| `3f74d99` | 490 | 21 in a random order: 7 power cuts, 1 of all nodes, 2 emptied disks, 5 partitions, 4 pauses, slow disks and packet loss | 5 | 124.8 million | 810,000 | none | none |
+| | | | 3 | 125.4 million | 1,400,000 | none | none |
+
+The generator's totals were exact for the 19,513 advertisers that it sampled. The whole-system simulation of `3f74d99` passed 67,741 schedules,
+and the consensus simulation of `652c4b1` passed 1,001,000. Later commits are not in these figures.
+
+The longer run had these gaps of over 2 s:
+
+| gap | nodes | when |
+|---|---|---|
+| 19.6 and 17.9 s | 5, 3 | All nodes lost power, and were started 4 s later |
+| **18.6 and 10.4 s** | 5 | A third node lost power, or was cut off one way, while two emptied ones were still copying. There was no majority |
+| 10.6 s | 5 | Two nodes lost power 3 s after two others had started |
+| 6.4 and 6.6 s; 5.9 s | 5; 3 | Nodes failed 5 to 6 s after others had started, which were still behind. In two of the three cases the logs show them copying a checkpoint |
+
+- **Rebuilding is slow when the survivors are saturated.** Three nodes of five could not quite take the load, and the two emptied ones needed 85 s for about 2 GB each.
+  The emptied node of three needed about 15 s. We did not find out whether the low priority of background threads is the cause.
+- **No day was sealed while the faults went on.** The cut came 200 s into the longer run. Both clusters were still recounting when the load ended 290 s later,
+  and sealed within 80 s of that. Promise 5 allows the delay, but this run shows no seal that completes under load.
+- **`status` blamed the clocks of two nodes that were only restarting.** It said that they were down, and also that their clocks were over 2 s off. No clock had been moved.
+
 ## Not covered
 
 - Anything past three days of cluster time: the 60-day limits and cold storage are left to the simulation and their own tests.
