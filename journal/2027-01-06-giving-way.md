@@ -25,6 +25,16 @@ The three machines differed by 1.8 times in speed. Taking turns flatters the low
 I had expected the long slice to win: the kernel lets a waking thread with a shorter slice preempt, and the background keeps its fair share, so
 nothing starves. It did nothing. A likely reason is that only SCHED_IDLE makes a busy core count as free when a waking thread is placed.
 
+As built, on 10 cores at 1.5 million/s (3f74d99, primed, three alternating runs), with the right to go back taken away to turn it off:
+
+| | p99, ms | CPU, µs |
+|---|---|---|
+| On | 27, 29, 26 | 3.78, 3.75, 3.52 |
+| Off | 38, 52, 34 | 3.32, 3.46, 3.31 |
+
+So it takes a third off the tail, and costs 6 to 14% more CPU. The run with it off always came second. One run at 80% of six slow cores had a p99 of 700 ms and more with it on, and had no
+pair without it. The fingerprint table's updater holds a lock that lookups need, which may explain that.
+
 ## Why not always
 
 Beside a thread that never sleeps, one under SCHED_IDLE gets 0.3% of a core. The archive and the ledger would fall behind under overload, and on a

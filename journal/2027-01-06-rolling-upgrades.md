@@ -31,5 +31,6 @@ and other work ran on it throughout.
 | upgrade | 38 to 67 | 28 ms | 165 ms | 491 ms | exact |
 | upgrade, right after the run with no restarts | 19 to 27 | 24 ms | 83 ms | 351 ms | exact |
 
-The target is a p99 under 100 ms. It was met once and missed once, on the overloaded machine. These are single runs at a tenth of the peak, so they
-need repeating on a quiet machine and at the full rate.
+The target is a p99 under 100 ms. Three later runs on a quiet machine (3099de4, unprimed, default heaps, 25,000/s for 150 s, the same five restarts) had
+36, 37 and 35 ms, with longest gaps of 137, 145 and 103 ms and exact totals. One run at 250,000/s, on a busy machine and with the load ending before the last restarts, had 349 ms.
+A node that has just started takes its share of requests while its code is still cold, which is the likely cause. The full rate has not been timed on a quiet machine.

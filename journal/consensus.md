@@ -111,7 +111,18 @@ each ledger replica's own publishing. The kill came after a shorter warm-up.
 | CPU an attempt, µs | 4.27, 4.10, 5.12 | 4.91, 4.95, 5.92 |
 | A kill at 250,000/s: longest gap, ms | 445, 430, 530 | 417, 518, 500 |
 
-So the failover is as it was, and the top rate is 13 to 16% lower in each pair. That came in after acc3e65, and has not been profiled.
+So the failover is as it was, and the top rate is 13 to 16% lower in each pair. That came in after acc3e65.
+
+Profiles of both at 1.2 million/s, on a busy machine, showed where, in ns an attempt: the second replica's check of each archive file 280, the entries' digests 59, ledger
+replicas that no longer borrow a publish about 200, the new verdict rules about 130, and the peer threads 160. All but the last are safety that was asked for, so the rate had to be found elsewhere.
+
+| alternately with 0.2.0, million/s when saturated | 0.2.0 | this code |
+|---|---|---|
+| 3099de4: a scanner for JSON, hand-packed messages, the check by columns. Unprimed | 0.53 (the host kept its cores waiting), 1.99, 2.30 | 1.89, 2.01, 2.03 |
+| 3f74d99: also Parquet by pages, cheaper lookups and sums, a leaner gateway. Primed | 2.49, 2.64, 2.71 | 2.40, 2.85, 2.46 |
+
+I had expected the second row to gain a quarter, from the small benchmarks of its parts. At 1.5 million/s it does take 12% less CPU than 0.2.0, but saturated it takes as much, and its median
+rate is 7% lower with the ranges overlapping. The saturated runs were not profiled. They last 35 s from a node's start, in which the compiler has taken up to a quarter of the CPU in other profiles.
 
 ## Review of the host
 

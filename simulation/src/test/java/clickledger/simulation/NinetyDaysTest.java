@@ -64,6 +64,7 @@ class NinetyDaysTest {
         byte[] sound = disk.peek(oldest).clone();
         member.node().crash();
         member.node().expectDiskErrors();
+        member.node().expectDamage();
         disk.flipBit(oldest);
         member.node().start();
         assertThat(world.scheduler().runUntil(member::serving, 60_000)).isTrue();

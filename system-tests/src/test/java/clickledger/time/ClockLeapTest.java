@@ -104,11 +104,14 @@ class ClockLeapTest {
         assertThat(Instant.parse(client.get("/v1/status").get("now").asString()))
                 .isBefore(Instant.now().plusSeconds(5));
         assertThat(state(today)).isEqualTo("open");
-        Command status = run("status");
-        assertThat(status.exitCode()).isOne();
-        assertThat(status.out()).contains("behind the machines' clocks", "clickledger clock --confirm");
-        assertThat(new String(client.request("GET", "/metrics", null).body(), StandardCharsets.UTF_8))
-                .containsPattern("clickledger_clock_lag_seconds 259\\d{3}");
+        // A node hears of the others' clocks with their next heartbeats.
+        eventually().untilAsserted(() -> {
+            Command status = run("status");
+            assertThat(status.exitCode()).isOne();
+            assertThat(status.out()).contains("behind the machines' clocks", "clickledger clock --confirm");
+            assertThat(new String(client.request("GET", "/metrics", null).body(), StandardCharsets.UTF_8))
+                    .containsPattern("clickledger_clock_lag_seconds 259\\d{3}");
+        });
     }
 
     private String state(String period) {
