@@ -454,3 +454,5 @@ the mark put the old files back under the new checkpoint. The old checkpoint is 
 
 One case remains, by reasoning alone. A newcomer that is a voter without knowing it, and is cut off for long enough, still gives way to its old log. If another voter is lost
 before the next change, the shard stalls, and loses nothing.
+
+With all these changes (the code of 3f74d99), 1,001,000 fresh consensus schedules and 67,741 of the whole system were clean.
