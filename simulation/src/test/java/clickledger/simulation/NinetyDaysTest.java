@@ -55,6 +55,14 @@ class NinetyDaysTest {
         assertAStartLeavesOldDaysToTheScrubber(
                 world.group(ShardId.click(0)).members().getFirst(), world);
         assertThat(schedule.audit(schedule.sealAll()).seals()).isGreaterThan(DAYS);
+        assertThat(world.group(ShardId.click(0))
+                        .members()
+                        .getFirst()
+                        .node()
+                        .report()
+                        .mends())
+                .map(mend -> mend.count() + " " + mend.kind())
+                .containsExactly("1 damaged_file");
     }
 
     private static void assertAStartLeavesOldDaysToTheScrubber(Member member, World world) {
@@ -63,8 +71,7 @@ class NinetyDaysTest {
         SimulatedDisk disk = member.node().dataDisk();
         byte[] sound = disk.peek(oldest).clone();
         member.node().crash();
-        member.node().expectDiskErrors();
-        member.node().expectDamage();
+        member.node().expectDamagedFiles();
         disk.flipBit(oldest);
         member.node().start();
         assertThat(world.scheduler().runUntil(member::serving, 60_000)).isTrue();

@@ -101,17 +101,17 @@ class ClockLeapTest {
     private void assertTheLeapIsNotFollowed(String today) {
         awaitAnswer(Instant.now().plus(LEAP), "clickledger clock");
         awaitAnswer(Instant.now(), "accepted");
-        assertThat(Instant.parse(client.get("/v1/status").get("now").asString()))
-                .isBefore(Instant.now().plusSeconds(5));
-        assertThat(state(today)).isEqualTo("open");
         // A node hears of the others' clocks with their next heartbeats.
-        eventually().untilAsserted(() -> {
+        eventually().atMost(Duration.ofSeconds(5)).untilAsserted(() -> {
             Command status = run("status");
             assertThat(status.exitCode()).isOne();
             assertThat(status.out()).contains("behind the machines' clocks", "clickledger clock --confirm");
             assertThat(new String(client.request("GET", "/metrics", null).body(), StandardCharsets.UTF_8))
                     .containsPattern("clickledger_clock_lag_seconds 259\\d{3}");
         });
+        assertThat(Instant.parse(client.get("/v1/status").get("now").asString()))
+                .isBefore(Instant.now().plusSeconds(5));
+        assertThat(state(today)).isEqualTo("open");
     }
 
     private String state(String period) {

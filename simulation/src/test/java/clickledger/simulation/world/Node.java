@@ -199,10 +199,15 @@ public final class Node {
         badDisk = true;
     }
 
-    /** Likewise, and its logs may have to be set aside. */
-    public void expectDamage() {
+    /** Likewise, and it may have to mend files. */
+    public void expectDamagedFiles() {
         damaged = true;
         expectDiskErrors();
+    }
+
+    /** Likewise, and its logs may have to be set aside. */
+    public void expectDamage() {
+        expectDamagedFiles();
         intact = false;
     }
 
