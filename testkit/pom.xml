@@ -7,13 +7,17 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>clickledger-testkit</artifactId>
-  <description>What the tests of several modules share: the simple model of the rules, and a loop run by hand.</description>
+  <description>What the tests of several modules share: the simple model of the rules, a loop run by hand, and the mark of a known issue.</description>
 
   <dependencies>
     <dependency>
       <groupId>clickledger</groupId>
       <artifactId>clickledger-core</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
     </dependency>
   </dependencies>
 </project>
