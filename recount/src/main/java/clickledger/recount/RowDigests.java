@@ -9,8 +9,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
@@ -27,15 +25,11 @@ final class RowDigests implements DuckDBScalarFunction {
 
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long CLICK_ID = code("click_id".getBytes(UTF_8));
-    private static final int MAX_KNOWN_TEXTS = 1 << 16;
 
     private final ShardShare shard;
 
-    /** Those after the position and the id. A text comes with its hash. */
+    /** Those after the position and the id. */
     private final List<Column> columns = new ArrayList<>();
-
-    /** Codes by DuckDB's hash. Sources and reasons repeat, and fetching a text takes ten times as long as a number. */
-    private final Map<Long, Long> knownTexts = new ConcurrentHashMap<>();
 
     private RowDigests(ShardShare shard) {
         this.shard = shard;
@@ -51,8 +45,8 @@ final class RowDigests implements DuckDBScalarFunction {
             String quoted = '"' + column.replace("\"", "\"\"") + '"';
             boolean isText = described.getString("column_type").equals("VARCHAR");
             function.columns.add(new Column(code(column.getBytes(UTF_8)), isText));
-            arguments.add(isText ? quoted + ", (hash(" + quoted + ") >> 1)::BIGINT" : quoted);
-            types.addAll(isText ? List.of(VARCHAR, BIGINT) : List.of(BIGINT));
+            arguments.add(quoted);
+            types.add(isText ? VARCHAR : BIGINT);
         });
         database.define(name, BIGINT, function, types.toArray(DuckDBColumnType[]::new));
         return name + "(" + String.join(", ", arguments) + ")";
@@ -64,11 +58,10 @@ final class RowDigests implements DuckDBScalarFunction {
         int next = 2;
         for (Column column : columns) {
             DuckDBReadableVector values = arguments.vector(next++);
-            DuckDBReadableVector hashes = column.isText() ? arguments.vector(next++) : values;
             for (int row = 0; row < sums.length; row++) {
                 if (!values.isNull(row)) {
-                    long number = hashes.getLong(row);
-                    sums[row] += mix(column.code() + (column.isText() ? codeAt(values, row, number) : number));
+                    long value = column.isText() ? code(values.getString(row).getBytes(UTF_8)) : values.getLong(row);
+                    sums[row] += mix(column.code() + value);
                 }
             }
         }
@@ -84,17 +77,6 @@ final class RowDigests implements DuckDBScalarFunction {
                 digests.setNull(row);
             }
         }
-    }
-
-    private long codeAt(DuckDBReadableVector texts, int row, long hash) {
-        Long code = knownTexts.get(hash);
-        if (code == null) {
-            code = code(texts.getString(row).getBytes(UTF_8));
-            if (knownTexts.size() < MAX_KNOWN_TEXTS) {
-                knownTexts.put(hash, code);
-            }
-        }
-        return code;
     }
 
     private static long code(byte[] text) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.recount.Model.Sums;
 import clickledger.recount.PeriodRecount.Window;
 import clickledger.recount.SegmentFiles.Kind;
+import clickledger.testkit.SenderTexts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -178,7 +179,7 @@ class RecountPropertyTest {
         random = new Random(seed * 7919L);
         List<Row> log = new ArrayList<>();
         for (int id = 0; id < ids; id++) {
-            log.addAll(story("c" + id, borders(seed)));
+            log.addAll(story(SenderTexts.id(id), borders(seed)));
         }
         log.sort(Comparator.comparingLong(Row::stampMs));
         return log;
@@ -298,8 +299,9 @@ class RecountPropertyTest {
             eventTimeMs = repeated.eventTimeMs();
             advertiserId = random.nextInt(4) == 0 ? advertiserId : repeated.advertiserId();
         }
-        return new Row.Verdict(
-                stampMs, clickId, "v" + random.nextInt(2), random.nextInt(3) > 0, eventTimeMs, advertiserId, version);
+        // Two for each click id, from one family.
+        String verdictId = SenderTexts.text(Math.floorMod(clickId.hashCode(), 1000) + 112 * random.nextInt(2));
+        return new Row.Verdict(stampMs, clickId, verdictId, random.nextInt(3) > 0, eventTimeMs, advertiserId, version);
     }
 
     private long anchor(PeriodBorders borders) {

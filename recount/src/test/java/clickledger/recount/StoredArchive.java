@@ -2,6 +2,7 @@ package clickledger.recount;
 
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchivedSegment;
+import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.Attempt;
@@ -10,12 +11,13 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
+import clickledger.testkit.SenderTexts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 
-/** Writes a log with the product's own writer, for the tests that read single pages. */
+/** Writes a log with the product's own writer, with its digests, and with texts in the fields that bear on no bill. */
 final class StoredArchive {
     private StoredArchive() {}
 
@@ -30,21 +32,27 @@ final class StoredArchive {
                                 ShardId.click(0),
                                 new Rows(segments.size(), first, log.subList(first, end)),
                                 null);
+                RowsDigest digest = new ParquetArchive().digest(store, written);
                 segments.add(new SegmentFiles(
                         written.number(),
                         first,
                         end,
                         written.firstStampMs(),
                         written.lastStampMs(),
-                        file(written.attempts()),
-                        file(written.verdicts())));
+                        file(written.attempts(), digest.attempts()),
+                        file(written.verdicts(), digest.verdicts())));
             }
         }
         return segments;
     }
 
-    private static SegmentFiles.File file(ArchiveFile written) {
-        return written == null ? null : new SegmentFiles.File(written.ref().name(), written.sha256());
+    private static SegmentFiles.File file(ArchiveFile written, long rowsDigest) {
+        return written == null ? null : new SegmentFiles.File(written.ref().name(), written.sha256(), rowsDigest);
+    }
+
+    /** Some are absent, and all come again, as sources and reasons do. */
+    private static String text(long position, int field) {
+        return (position + field) % 7 == 0 ? null : SenderTexts.text((int) (position + 500L * field) % 2000);
     }
 
     private record Rows(long number, long firstPosition, List<Row> rows) implements RawSegment {
@@ -68,7 +76,12 @@ final class StoredArchive {
                 switch (row) {
                     case Row.Attempt a -> {
                         AttemptRows packed = new AttemptRows(AttemptRows.pack(List.of(new Attempt(
-                                a.clickId(), a.advertiserId(), a.adId(), a.eventTimeMs(), a.costMicros(), "pub"))));
+                                a.clickId(),
+                                a.advertiserId(),
+                                a.adId(),
+                                a.eventTimeMs(),
+                                a.costMicros(),
+                                text(position, 0)))));
                         packed.next();
                         visitor.attempt(position++, a.stampMs(), packed);
                     }
@@ -80,11 +93,11 @@ final class StoredArchive {
                                         v.verdictId(),
                                         v.clickId(),
                                         v.isVoid() ? Verdict.Action.VOID : Verdict.Action.RETRACT,
-                                        null,
+                                        text(position, 1),
                                         v.eventTimeMs(),
-                                        "test",
+                                        SenderTexts.text((int) position % 2000),
                                         v.advertiserId(),
-                                        null,
+                                        text(position, 2),
                                         v.version()));
                 }
             }

@@ -1,9 +1,11 @@
 package clickledger.recount;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntSupplier;
 
@@ -56,10 +58,14 @@ final class TestArchive {
                 "%d::BIGINT, %d::BIGINT, %d::BIGINT, %d::BIGINT"
                         .formatted(a.advertiserId(), a.adId(), a.eventTimeMs(), a.costMicros());
             case Row.Verdict v ->
-                "'%s', '%s', %d::BIGINT".formatted(v.verdictId(), v.isVoid() ? "void" : "retract", v.eventTimeMs())
+                "%s, '%s', %d::BIGINT".formatted(text(v.verdictId()), v.isVoid() ? "void" : "retract", v.eventTimeMs())
                         + (isOld ? "" : ", %d::BIGINT, %d::BIGINT".formatted(v.advertiserId(), v.version()));
         };
-        return "(%d::BIGINT, %d::BIGINT, '%s', %s)".formatted(position, row.stampMs(), row.clickId(), rest);
+        return "(%d::BIGINT, %d::BIGINT, %s, %s)".formatted(position, row.stampMs(), text(row.clickId()), rest);
+    }
+
+    private static String text(String text) {
+        return "decode(from_hex('" + HexFormat.of().formatHex(text.getBytes(UTF_8)) + "'))";
     }
 
     private static SegmentFiles.File file(Database database, Path path, String columns, List<String> rows) {

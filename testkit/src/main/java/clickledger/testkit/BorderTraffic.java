@@ -26,6 +26,7 @@ public final class BorderTraffic {
 
     private final Random random;
     private final BillingCalendar calendar;
+    private final boolean longTexts;
     private final List<String> clickIds;
     private final List<Attempt> sent = new ArrayList<>();
     private final List<Verdict> given = new ArrayList<>();
@@ -34,10 +35,18 @@ public final class BorderTraffic {
     private final List<Long> marksMs = new ArrayList<>();
 
     public BorderTraffic(Random random, BillingCalendar calendar, int ids) {
+        this(random, calendar, ids, false);
+    }
+
+    /** With {@code longTexts}, every text is one of {@link SenderTexts}. */
+    public BorderTraffic(Random random, BillingCalendar calendar, int ids, boolean longTexts) {
         this.random = random;
+        this.longTexts = longTexts;
         this.calendar = calendar;
         clickIds = IntStream.range(0, ids)
-                .mapToObj(i -> i % 2 == 0 ? "c" + i : new UUID(random.nextLong(), i).toString())
+                .mapToObj(i -> longTexts
+                        ? SenderTexts.id(7 * i)
+                        : i % 2 == 0 ? "c" + i : new UUID(random.nextLong(), i).toString())
                 .toList();
     }
 
@@ -69,7 +78,7 @@ public final class BorderTraffic {
                     default -> nowMs;
                 });
         long costMicros = COSTS_MICROS[random.nextInt(COSTS_MICROS.length)];
-        String source = random.nextBoolean() ? null : "pub-" + random.nextInt(3);
+        String source = random.nextBoolean() ? null : text("pub-", 3);
         sent.add(new Attempt(
                 pick(clickIds), 1 + random.nextInt(4), 1 + random.nextInt(2), eventTimeMs, costMicros, source));
         marksMs.add(eventTimeMs);
@@ -83,7 +92,7 @@ public final class BorderTraffic {
     /** Some repeat or retract an earlier one. A time is an attempt's, beside it, or halfway to the id's next attempt. */
     public Verdict verdict(int rulesVersion) {
         Verdict.Action action = random.nextInt(4) == 0 ? Verdict.Action.RETRACT : Verdict.Action.VOID;
-        String verdictId = "v" + random.nextInt(12);
+        String verdictId = text("v", 12);
         String clickId = pick(clickIds);
         Long eventTimeMs = null;
         Long advertiserId = rulesVersion > 1 && random.nextInt(4) == 0 ? Long.valueOf(1 + random.nextInt(4)) : null;
@@ -107,11 +116,18 @@ public final class BorderTraffic {
             clickId = named.clickId();
             eventTimeMs = random.nextInt(4) == 0 ? beside(timeMs) : timeMs;
         }
-        String reason = random.nextBoolean() ? null : "click farm \u2116" + random.nextInt(3);
-        String publicReason = rulesVersion > 1 && random.nextBoolean() ? "invalid traffic" : null;
+        String reason = random.nextBoolean() ? null : text("click farm \u2116", 3);
+        String author = longTexts ? SenderTexts.id(given.size()) : "analyst";
+        String told = longTexts ? SenderTexts.text(given.size()) : "invalid traffic";
+        String publicReason = rulesVersion > 1 && random.nextBoolean() ? told : null;
         given.add(new Verdict(
-                verdictId, clickId, action, reason, eventTimeMs, "analyst", advertiserId, publicReason, rulesVersion));
+                verdictId, clickId, action, reason, eventTimeMs, author, advertiserId, publicReason, rulesVersion));
         return given.getLast();
+    }
+
+    private String text(String stem, int choices) {
+        int choice = random.nextInt(choices);
+        return longTexts ? SenderTexts.text(7 * choice + clickIds.size()) : stem + choice;
     }
 
     /** The nearest of a few, or else one jump of 60 days would skip most borders. */

@@ -125,7 +125,7 @@ class ClickShardPropertyTest {
         oldVerdicts = seed % 3 == 0 ? random.nextInt(STEPS) : 0;
         shard = new LoneShard(spec);
         model = new CountingModel(spec.calendar());
-        traffic = new BorderTraffic(random, spec.calendar(), 2 + random.nextInt(12));
+        traffic = new BorderTraffic(random, spec.calendar(), 2 + random.nextInt(12), seed % 4 >= 2);
     }
 
     private void step() {
