@@ -1,5 +1,8 @@
 package clickledger.core.clicks;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.nio.ByteBuffer;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
@@ -63,9 +66,14 @@ record EarlyWrites(ReplicaContext context, ClickMachine machine, Leader leader) 
     private CompletableFuture<Stored> storeTimely(StoreAttempts request, LongPredicate isEarly) {
         ByteWriter rows = new ByteWriter(request.rows().length);
         BitSet timely = new BitSet();
+        // A later copy of an id waits with an early one, since the first copy must win.
+        Set<ByteBuffer> earlyIds = new HashSet<>();
         AttemptRows row = new AttemptRows(request.rows());
         for (int item = 0; row.next(); item++) {
-            if (!isEarly.test(row.eventTimeMs())) {
+            ByteBuffer id = ByteBuffer.wrap(row.array(), row.start(), row.idLength());
+            if (isEarly.test(row.eventTimeMs())) {
+                earlyIds.add(id);
+            } else if (!earlyIds.contains(id)) {
                 timely.set(item);
                 rows.write(row.array(), row.start(), row.end() - row.start());
             }

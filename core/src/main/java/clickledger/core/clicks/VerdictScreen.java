@@ -1,5 +1,10 @@
 package clickledger.core.clicks;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.Collections;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.model.ClickRules;
@@ -14,42 +19,50 @@ import java.util.Set;
 
 /**
  * Takes out of a request the verdicts that the leader refuses. They are never logged, so no rule of counting has to know
- * of these refusals.
+ * of these refusals. Each verdict is judged as if those before it in the request were stored.
  */
 final class VerdictScreen {
-    private final Verdicts.Outlook stored;
     private final long stampMs;
     private final byte[] statuses;
     private final List<Integer> keptPlaces = new ArrayList<>();
     private final List<Verdict> kept = new ArrayList<>();
     private final List<List<Candidate>> candidates = new ArrayList<>();
-    private final Set<List<String>> keysOfKeptVoids = new HashSet<>();
-    private final Map<String, Long> waiting = new HashMap<>();
 
     VerdictScreen(StoreVerdicts request, VoidLookups.Result found, Verdicts.Outlook stored) {
-        this.stored = stored;
         stampMs = found.stampMs();
-        statuses = new byte[request.verdicts().size()];
+        List<Verdict> verdicts = request.verdicts();
+        statuses = new byte[verdicts.size()];
         Set<Integer> onlyIfFound = Set.copyOf(request.onlyIfFound());
-        for (int place = 0; place < statuses.length; place++) {
-            Verdict verdict = request.verdicts().get(place);
-            List<Candidate> ofVerdict = found.candidates().get(place);
-            if (request.onlyIfNew()
-                    && (verdict.action() == Verdict.Action.VOID
-                            ? stored.holdsKey(verdict)
-                            : stored.holdsRetraction(verdict))) {
-                statuses[place] = ItemStatus.DUPLICATE.code();
-            } else if (verdict.action() == Verdict.Action.VOID && !admitVoid(verdict, ofVerdict)) {
-                statuses[place] = ItemStatus.TOO_MANY_WAITING.code();
-            } else if (onlyIfFound.contains(place)
-                    && !keysOfKeptVoids.contains(keyOf(verdict))
-                    && !stored.hasVoid(verdict)) {
-                statuses[place] = ItemStatus.NO_VOID.code();
-            } else {
-                keptPlaces.add(place);
-                kept.add(verdict);
-                candidates.add(ofVerdict);
+        // One id after another, so that only one history is in memory.
+        Map<String, List<Integer>> placesById = IntStream.range(0, verdicts.size())
+                .boxed()
+                .collect(groupingBy(place -> verdicts.get(place).clickId(), LinkedHashMap::new, toList()));
+        placesById.forEach((clickId, places) -> {
+            Verdicts.Rehearsal id = stored.of(clickId);
+            for (int place : places) {
+                Verdict verdict = verdicts.get(place);
+                List<Candidate> ofVerdict = found.candidates().get(place);
+                if (request.onlyIfNew()
+                        && (verdict.action() == Verdict.Action.VOID
+                                ? id.holdsKey(verdict)
+                                : id.holdsRetraction(verdict))) {
+                    statuses[place] = ItemStatus.DUPLICATE.code();
+                } else if (verdict.action() == Verdict.Action.VOID && !admitsVoid(id, verdict, ofVerdict)) {
+                    statuses[place] = ItemStatus.TOO_MANY_WAITING.code();
+                } else if (onlyIfFound.contains(place) && !id.hasVoid(verdict)) {
+                    statuses[place] = ItemStatus.NO_VOID.code();
+                } else {
+                    keptPlaces.add(place);
+                    if (place < places.getLast()) {
+                        id.assume(verdict, ofVerdict);
+                    }
+                }
             }
+        });
+        Collections.sort(keptPlaces);
+        for (int place : keptPlaces) {
+            kept.add(verdicts.get(place));
+            candidates.add(found.candidates().get(place));
         }
     }
 
@@ -65,21 +78,9 @@ final class VerdictScreen {
         return new Stored(ofGroup.stampMs(), statuses);
     }
 
-    private boolean admitVoid(Verdict verdict, List<Candidate> found) {
-        if (Candidate.named(verdict, stampMs, found).isEmpty()
-                && !keysOfKeptVoids.contains(keyOf(verdict))
-                && !stored.holdsKey(verdict)) {
-            long count = waiting.computeIfAbsent(verdict.clickId(), stored::waitingVoids);
-            if (count >= ClickRules.MAX_WAITING_VOIDS) {
-                return false;
-            }
-            waiting.put(verdict.clickId(), count + 1);
-        }
-        keysOfKeptVoids.add(keyOf(verdict));
-        return true;
-    }
-
-    private static List<String> keyOf(Verdict verdict) {
-        return List.of(verdict.clickId(), verdict.verdictId());
+    private boolean admitsVoid(Verdicts.Rehearsal id, Verdict verdict, List<Candidate> found) {
+        return !Candidate.named(verdict, stampMs, found).isEmpty()
+                || id.holdsKey(verdict)
+                || id.waitingVoids() < ClickRules.MAX_WAITING_VOIDS;
     }
 }

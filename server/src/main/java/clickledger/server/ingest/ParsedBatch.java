@@ -27,8 +27,12 @@ final class ParsedBatch<P extends Part> {
     private final List<ItemResult> invalid = new ArrayList<>();
     private int items;
 
-    /** A part and the index of its click shard. */
-    record Routed<P>(int shard, P part) {}
+    /**
+     * A part and the index of its click shard.
+     *
+     * @param before the request's part for that shard that was full
+     */
+    record Routed<P>(int shard, P part, @Nullable P before) {}
 
     ParsedBatch(ItemReader<P> reader, int shards, int bodyBytes) {
         this.reader = reader;
@@ -75,9 +79,10 @@ final class ParsedBatch<P extends Part> {
     private P partFor(int shard) {
         P part = openParts.get(shard);
         if (part == null || part.bytes() > FULL_PART_BYTES) {
+            P full = part;
             part = reader.newPart(expectedPartBytes);
             openParts.set(shard, part);
-            parts.add(new Routed<>(shard, part));
+            parts.add(new Routed<>(shard, part, full));
         }
         return part;
     }

@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import java.util.function.Consumer;
 import clickledger.core.clicks.Stored;
 import clickledger.core.replica.Refusal;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Part {
     private final IntArrayList indexes;
     private @Nullable Results outcome;
+    private Consumer<@Nullable Refusal> sequel = _ -> {};
 
     Part(int expectedItems) {
         indexes = new IntArrayList(expectedItems);
@@ -33,10 +35,16 @@ abstract class Part {
         outcome = results;
     }
 
+    /** Called before the part is sent. The sequel is told why the part was refused, or null once it is stored. */
+    final void followWith(Consumer<@Nullable Refusal> sequel) {
+        this.sequel = sequel;
+    }
+
     final void stored(Stored stored, int first) {
         List<ItemResult> results = new ArrayList<>();
         explain(stored, first, results);
         Objects.requireNonNull(outcome).report(results);
+        sequel.accept(null);
     }
 
     final void refused(Refusal refusal) {
@@ -44,6 +52,7 @@ abstract class Part {
                 .report(indexes.intStream()
                         .mapToObj(index -> ItemResult.retry(index, refusal))
                         .toList());
+        sequel.accept(refusal);
     }
 
     final void addIndex(int index) {

@@ -31,8 +31,14 @@ final class RequestCoalescer<P extends Part> {
      * @param thread stands for the network thread, and runs a task at the end of its round
      */
     synchronized void add(List<ParsedBatch.Routed<P>> parts, Executor thread) {
+        // First, since a part may be refused as soon as it is offered.
         for (ParsedBatch.Routed<P> routed : parts) {
-            if (queues.get(routed.shard()).admit(routed.part())) {
+            if (routed.before() != null) {
+                queues.get(routed.shard()).sendAfter(routed.before(), routed.part());
+            }
+        }
+        for (ParsedBatch.Routed<P> routed : parts) {
+            if (routed.before() == null && queues.get(routed.shard()).admit(routed.part())) {
                 gathered.add(routed);
             }
         }

@@ -72,16 +72,35 @@ final class ShardQueue<P extends Part> {
             while (end < parts.size() && bytes + parts.get(end).bytes() <= MESSAGE_BYTES) {
                 bytes += parts.get(end++).bytes();
             }
-            sendMessage(parts.subList(first, end));
+            sendMessage(parts.subList(first, end), TIMEOUT_MS);
         }
     }
 
+    /**
+     * Messages overtake each other, so a request's further part leaves only once the one before is stored. All have one
+     * time limit.
+     */
+    void sendAfter(P before, P part) {
+        long takenNs = System.nanoTime();
+        before.followWith(refusal -> {
+            long leftMs = TIMEOUT_MS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - takenNs);
+            if (refusal != null && refusal.code() == Refusal.Code.OVERLOADED) {
+                part.refused(refusal);
+            } else if (refusal != null || leftMs <= 0) {
+                part.refused(new Refusal(
+                        Refusal.Code.UNAVAILABLE, shard + " did not confirm the request's earlier items in time"));
+            } else if (admit(part)) {
+                sendMessage(List.of(part), leftMs);
+            }
+        });
+    }
+
     /** The answer is shared out on the thread that brings it, which is cheaper than waking another. */
-    private void sendMessage(List<P> parts) {
+    private void sendMessage(List<P> parts, long timeoutMs) {
         long startNs = System.nanoTime();
         Futures.whenDone(
                 CompletableFuture.completedFuture(parts)
-                        .thenCompose(all -> shards.callLeader(shard, join.apply(all), TIMEOUT_MS)),
+                        .thenCompose(all -> shards.callLeader(shard, join.apply(all), timeoutMs)),
                 (stored, failure) -> shareOut(parts, stored, failure, startNs));
     }
 

@@ -317,4 +317,30 @@ class GatewayTest {
         assertThat(cluster.asked(StoreVerdicts.class))
                 .allSatisfy(message -> assertThat(Wire.encode(message).length).isLessThan(StoreAttempts.MAX_BYTES));
     }
+
+    @Test
+    void eachMessageOfALongRequestWaitsForTheOneBeforeAndFailsWithIt() {
+        Queue<CompletableFuture<Stored>> held = new ConcurrentLinkedQueue<>();
+        cluster.on(StoreVerdicts.class, (_, _) -> {
+            CompletableFuture<Stored> later = new CompletableFuture<>();
+            held.add(later);
+            return later;
+        });
+        String verdict = "{\"verdict_id\":\"v\",\"click_id\":\"c\",\"action\":\"void\",\"reason\":\""
+                + "r".repeat(1_024) + "\"}\n";
+        CompletableFuture<Answer> answer = CompletableFuture.supplyAsync(
+                () -> client.post("/v1/verdicts", verdict.repeat(5_000).getBytes(UTF_8), TYPE, NDJSON));
+
+        await().until(() -> !held.isEmpty());
+        held.remove().completeExceptionally(new Refusal(Refusal.Code.UNKNOWN, "the leader is gone"));
+        await().until(() -> answer.isDone() || !held.isEmpty());
+
+        assertThat(held).isEmpty();
+        int sent = cluster.asked(StoreVerdicts.class).getFirst().verdicts().size();
+        assertThat(answer.join().json().get("retry").asInt()).isEqualTo(5_000);
+        assertThat(answer.join().json().at("/results/" + (sent - 1) + "/code").asString())
+                .isEqualTo("unknown");
+        assertThat(answer.join().json().at("/results/" + sent + "/code").asString())
+                .isEqualTo("unavailable");
+    }
 }

@@ -109,6 +109,15 @@ class ClickLeaderTest {
     }
 
     @Test
+    void aLaterCopyOfAnIdDoesNotOvertakeOneThatMustBeSentAgain() {
+        shard.clockLagMs = 3_600_000;
+        long earlyMs = START_MS + ClickRules.MAX_AHEAD_MS + 1;
+
+        assertThat(shard.store(click("a", earlyMs), click("a", START_MS), click("b", START_MS)))
+                .containsExactly(ItemStatus.EARLY, ItemStatus.EARLY, ACCEPTED);
+    }
+
+    @Test
     void theRealClockCannotBeAdvanced() {
         assertThat(refusalOf(shard.send(new AdvanceClock(START_MS + 1)))).isEqualTo(Refusal.Code.CONFLICT);
     }

@@ -1,5 +1,6 @@
 package clickledger.core.clicks.verdicts;
 
+import org.jspecify.annotations.Nullable;
 import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -43,6 +44,23 @@ public final class Verdicts {
             this.stampMs = stampMs;
         }
 
+        public Rehearsal of(String clickId) {
+            return new Rehearsal(clickId, stampMs);
+        }
+    }
+
+    /** A copy of one click id's history, on which verdicts can be tried out. It is read when it is first needed. */
+    public final class Rehearsal {
+        private final String clickId;
+        private final long stampMs;
+        private @Nullable VerdictHistory copy;
+        private long waitingVoids;
+
+        private Rehearsal(String clickId, long stampMs) {
+            this.clickId = clickId;
+            this.stampMs = stampMs;
+        }
+
         /** Whether a retraction would find a void with its key, withdrawn already or not. */
         public boolean hasVoid(Verdict retraction) {
             return keyOf(retraction).isRetractableAt(stampMs);
@@ -59,14 +77,31 @@ public final class Verdicts {
             return keyOf(retraction).holdsRetractionAt(stampMs);
         }
 
-        public long waitingVoids(String clickId) {
-            return load(clickId, stampMs).keys.values().stream()
-                    .filter(key -> key.isWaitingAt(stampMs))
-                    .count();
+        public long waitingVoids() {
+            history();
+            return waitingVoids;
+        }
+
+        /** From now on the answers are as if this verdict were stored. */
+        public void assume(Verdict verdict, List<Candidate> candidates) {
+            VerdictKey key = keyOf(verdict);
+            waitingVoids -= key.isWaitingAt(stampMs) ? 1 : 0;
+            history().add(key, verdict, new Moment(Long.MAX_VALUE, stampMs), candidates, VoidChanges.UNHEARD);
+            waitingVoids += key.isWaitingAt(stampMs) ? 1 : 0;
         }
 
         private VerdictKey keyOf(Verdict verdict) {
-            return key(load(verdict.clickId(), stampMs), verdict, stampMs);
+            return key(history(), verdict, stampMs);
+        }
+
+        private VerdictHistory history() {
+            if (copy == null) {
+                copy = load(clickId, stampMs);
+                waitingVoids = copy.keys.values().stream()
+                        .filter(key -> key.isWaitingAt(stampMs))
+                        .count();
+            }
+            return copy;
         }
     }
 

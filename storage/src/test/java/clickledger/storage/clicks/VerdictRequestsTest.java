@@ -1,0 +1,94 @@
+package clickledger.storage.clicks;
+
+import static clickledger.core.model.ItemStatus.ACCEPTED;
+import static clickledger.core.model.ItemStatus.AMBIGUOUS;
+import static clickledger.core.model.ItemStatus.NO_VOID;
+import static clickledger.core.model.ItemStatus.TOO_MANY_WAITING;
+import static clickledger.storage.clicks.LoneShard.START_MS;
+import static clickledger.storage.clicks.Samples.click;
+import static clickledger.storage.clicks.Samples.retractionOf;
+import static clickledger.storage.clicks.Samples.voidOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.clicks.AdvanceClock;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A request of verdicts does what its items would do one by one. */
+class VerdictRequestsTest {
+    private static final String REUSED = "0194f6c2-7b1e-7c3a-9d55-3f2a8e61b0c4";
+    private static final String UNKNOWN = "0194f6c2-7b1e-7c3a-9d55-3f2a8e61b0c5";
+    private static final long HOUR_MS = 3_600_000;
+    private static final long LATER_MS = START_MS + 30 * HOUR_MS;
+    private static final long MIDWAY_MS = (START_MS + LATER_MS) / 2;
+
+    private record Item(Verdict verdict, boolean onlyIfFound) {}
+
+    @Test
+    void aRejectedVoidIsNoneToWithdraw() {
+        LoneShard shard = withTwoClicksOfOneId();
+        List<Item> items =
+                List.of(new Item(voidOf("v", REUSED, MIDWAY_MS), false), new Item(retractionOf("v", REUSED), true));
+
+        assertThat(store(shard, items)).containsExactly(AMBIGUOUS, NO_VOID);
+        assertThat(shard.store(voidOf("v", REUSED, LATER_MS))).containsExactly(ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void randomRequestsEqualTheirItemsInTurn(long seed) {
+        Random random = new Random(seed);
+        LoneShard together = withTwoClicksOfOneId();
+        LoneShard apart = withTwoClicksOfOneId();
+        List<ItemStatus> seen = new ArrayList<>();
+        for (long hours : new long[] {0, 1, 25, 61 * 24}) {
+            Stream.of(together, apart).forEach(shard -> shard.call(new AdvanceClock(LATER_MS + hours * HOUR_MS)));
+            List<Item> items = Stream.generate(() -> anyItem(random)).limit(400).toList();
+            List<ItemStatus> inTurn = items.stream()
+                    .map(item -> store(apart, List.of(item)).getFirst())
+                    .toList();
+
+            assertThat(store(together, items)).isEqualTo(inTurn);
+            assertThat(together.netClicks()).isEqualTo(apart.netClicks());
+            seen.addAll(inTurn);
+        }
+        assertThat(seen).contains(AMBIGUOUS, NO_VOID, TOO_MANY_WAITING);
+    }
+
+    private static Item anyItem(Random random) {
+        boolean reused = random.nextInt(3) == 0;
+        String clickId = reused ? REUSED : UNKNOWN;
+        String verdictId = "suspects.csv-5f2c0a91d3be-a" + random.nextInt(reused ? 60 : 400);
+        Long timeMs = Arrays.asList(null, START_MS, MIDWAY_MS, LATER_MS).get(random.nextInt(4));
+        return random.nextInt(4) == 0
+                ? new Item(retractionOf(verdictId, clickId), random.nextInt(4) > 0)
+                : new Item(voidOf(verdictId, clickId, timeMs), false);
+    }
+
+    private static LoneShard withTwoClicksOfOneId() {
+        LoneShard shard = LoneShard.onManualClock();
+        shard.store(click(REUSED, START_MS));
+        shard.call(new AdvanceClock(LATER_MS));
+        shard.store(click(REUSED, LATER_MS));
+        return shard;
+    }
+
+    private static List<ItemStatus> store(LoneShard shard, List<Item> items) {
+        return LoneShard.statuses(shard.call(new StoreVerdicts(
+                items.stream().map(Item::verdict).toList(),
+                IntStream.range(0, items.size())
+                        .filter(place -> items.get(place).onlyIfFound())
+                        .boxed()
+                        .toList())));
+    }
+}
