@@ -1,5 +1,13 @@
 package clickledger.client;
 
+import java.util.Set;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import clickledger.client.Outcome.Status;
 import clickledger.client.http.Callbacks;
 import clickledger.client.http.Nodes;
 import java.util.ArrayList;
@@ -8,15 +16,37 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 
-/** Gathers single items into batches, and hands each item its own outcome. */
+/**
+ * Gathers single items into batches, and hands each item its own outcome.
+ *
+ * <p>Batches overtake each other, and the first copy of a click wins. So the items of one click id are in one batch at
+ * a time, and later ones wait for its outcome.
+ */
 final class Batcher {
+    private static final Outcome HELD_BACK =
+            new Outcome(Status.RETRY, "unavailable", "not sent, since an earlier item with this click id is unconfirmed");
+
     private final Nodes nodes;
     private final Batch.Builder builder;
     private final int batchItems;
     private final long lingerMs;
+    private final boolean strictOrder;
     private final Function<Batch, CompletableFuture<BatchResult>> deliver;
-    private List<CompletableFuture<Outcome>> waiting = new ArrayList<>();
+
+    /** By click id, for as long as a batch has that id. */
+    private final Map<String, Turn> turns = new HashMap<>();
+
+    /** Only with a strict order. */
+    private final Set<String> givenUp = new HashSet<>();
+
+    private List<Item> gathered = new ArrayList<>();
     private long batchNumber;
+
+    private record Item(String clickId, CompletableFuture<Outcome> outcome) {}
+
+    private record Waiting(Item item, byte[] json) {}
+
+    private record Turn(long batchNumber, Deque<Waiting> behind) {}
 
     Batcher(
             Nodes nodes,
@@ -27,27 +57,56 @@ final class Batcher {
         this.builder = new Batch.Builder(kind);
         this.batchItems = options.batchItems;
         this.lingerMs = options.linger.toMillis();
+        this.strictOrder = options.strictOrder;
         this.deliver = deliver;
     }
 
-    synchronized CompletableFuture<Outcome> add(byte[] json) {
+    synchronized CompletableFuture<Outcome> add(String clickId, byte[] json) {
+        if (json.length >= Batch.MAX_BYTES) {
+            throw new IllegalArgumentException("an item must be shorter than 16 MiB");
+        }
+        makeRoomFor(json);
+        if (givenUp.contains(clickId)) {
+            return CompletableFuture.completedFuture(HELD_BACK);
+        }
+        Item item = new Item(clickId, new CompletableFuture<>());
+        Turn turn = turns.computeIfAbsent(clickId, _ -> new Turn(batchNumber, new ArrayDeque<>(0)));
+        turn.behind.add(new Waiting(item, json));
+        gather(turn);
+        return item.outcome;
+    }
+
+    private void makeRoomFor(byte[] json) {
         if (!builder.hasRoomFor(json.length)) {
             send();
         }
-        builder.addJson(json, 0, json.length);
-        CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-        waiting.add(outcome);
-        if (waiting.size() == batchItems) {
-            send();
-        } else if (waiting.size() == 1) {
-            long number = batchNumber;
-            try {
-                nodes.schedule(() -> sendIfStillOpen(number), lingerMs);
-            } catch (RejectedExecutionException closed) {
+    }
+
+    /** Moves an id's items into the open batch, if it has that id's turn. */
+    private void gather(Turn turn) {
+        while (turn.batchNumber == batchNumber && !turn.behind.isEmpty()) {
+            if (!builder.hasRoomFor(turn.behind.getFirst().json.length)) {
                 send();
+                return;
+            }
+            Waiting next = turn.behind.removeFirst();
+            builder.addJson(next.json, 0, next.json.length);
+            gathered.add(next.item);
+            if (gathered.size() == batchItems) {
+                send();
+            } else if (gathered.size() == 1) {
+                sendAfterLinger();
             }
         }
-        return outcome;
+    }
+
+    private void sendAfterLinger() {
+        long number = batchNumber;
+        try {
+            nodes.schedule(() -> sendIfStillOpen(number), lingerMs);
+        } catch (RejectedExecutionException closed) {
+            send();
+        }
     }
 
     private synchronized void sendIfStillOpen(long number) {
@@ -57,20 +116,54 @@ final class Batcher {
     }
 
     synchronized void send() {
-        if (waiting.isEmpty()) {
+        if (gathered.isEmpty()) {
             return;
         }
-        List<CompletableFuture<Outcome>> items = waiting;
-        waiting = new ArrayList<>();
-        batchNumber++;
+        List<Item> items = gathered;
+        gathered = new ArrayList<>();
+        long number = batchNumber++;
         Callbacks.whenDone(deliver.apply(builder.build()), (result, failure) -> {
+            List<Item> heldBack = passTurns(number, items, result);
             for (int i = 0; i < items.size(); i++) {
                 if (result == null) {
-                    items.get(i).completeExceptionally(failure);
+                    items.get(i).outcome.completeExceptionally(failure);
                 } else {
-                    items.get(i).complete(result.outcomes().get(i));
+                    items.get(i).outcome.complete(result.outcomes().get(i));
                 }
             }
+            heldBack.forEach(item -> item.outcome.complete(HELD_BACK));
         });
+    }
+
+    /** Sends what waited for a batch that has ended. Returns those items that would overtake an unconfirmed one. */
+    private synchronized List<Item> passTurns(long number, List<Item> items, @Nullable BatchResult result) {
+        List<Item> heldBack = new ArrayList<>();
+        boolean released = false;
+        // An id's unconfirmed items are its last ones, so its last decides.
+        for (int i = items.size() - 1; i >= 0; i--) {
+            String clickId = items.get(i).clickId;
+            Turn turn = turns.get(clickId);
+            if (turn == null || turn.batchNumber != number) {
+                continue;
+            }
+            turns.remove(clickId);
+            if (result == null || result.outcomes().get(i).status() == Status.RETRY) {
+                turn.behind.forEach(waiting -> heldBack.add(waiting.item));
+                if (strictOrder) {
+                    givenUp.add(clickId);
+                }
+            } else if (!turn.behind.isEmpty()) {
+                makeRoomFor(turn.behind.getFirst().json);
+                Turn next = new Turn(batchNumber, turn.behind);
+                turns.put(clickId, next);
+                gather(next);
+                released = true;
+            }
+        }
+        if (released) {
+            // A flush may be waiting for them.
+            send();
+        }
+        return heldBack;
     }
 }

@@ -60,21 +60,21 @@ public final class ClickLedgerClient implements AutoCloseable {
         return to(Arrays.stream(urls).map(URI::create).toList());
     }
 
-    /** Queues a click for the next batch. Blocks while the buffer is full. */
+    /** Queues a click for the next batch, behind any with its id. Blocks while the buffer is full. */
     public CompletableFuture<Outcome> submit(Click click) {
-        return submit(clicks, ClientJson.encode(click));
+        return submit(clicks, click.clickId(), ClientJson.encode(click));
     }
 
-    /** Queues a verdict for the next batch. Blocks while the buffer is full. */
+    /** Queues a verdict for the next batch, behind any with its click id. Blocks while the buffer is full. */
     public CompletableFuture<Outcome> submit(Verdict verdict) {
-        return submit(verdicts, ClientJson.encode(verdict));
+        return submit(verdicts, verdict.clickId(), ClientJson.encode(verdict));
     }
 
-    private CompletableFuture<Outcome> submit(Batcher batcher, byte[] json) {
+    private CompletableFuture<Outcome> submit(Batcher batcher, String clickId, byte[] json) {
         SendBuffer.Room room = buffer.reserve(json.length + 1);
         CompletableFuture<Outcome> outcome;
         try {
-            outcome = releaseAfter(batcher.add(json), room);
+            outcome = releaseAfter(batcher.add(clickId, json), room);
         } catch (IllegalArgumentException tooLarge) {
             buffer.release(room);
             throw tooLarge;

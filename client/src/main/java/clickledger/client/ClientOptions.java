@@ -29,6 +29,7 @@ public final class ClientOptions {
     Duration stallTimeout = Duration.ofMillis(300);
     Duration writeTimeout = Duration.ofMinutes(10);
     Duration readTimeout = Duration.ofSeconds(15);
+    boolean strictOrder;
 
     ClientOptions(List<URI> urls) {
         require(!urls.isEmpty(), "give at least one node's URL");
@@ -91,6 +92,15 @@ public final class ClientOptions {
     /** How long any other request is waited for and repeated. */
     public ClientOptions readTimeout(Duration timeout) {
         this.readTimeout = checked(timeout);
+        return this;
+    }
+
+    /**
+     * Once an item has been given up, no later one with its click id is sent. It is for a program that starts over from
+     * its source, and doesn't submit such an item again.
+     */
+    public ClientOptions strictOrder() {
+        this.strictOrder = true;
         return this;
     }
 

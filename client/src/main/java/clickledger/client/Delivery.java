@@ -73,10 +73,10 @@ final class Delivery extends Retried<BatchResult> {
         boolean mayPass = status >= 500 || status == 429 || status == 408;
         JsonNode answer = ClientJson.readOrMissing(response.body());
         JsonNode results = answer.path("results");
-        if (results.isArray() && (mayPass || status == 200 || status == 422)) {
+        JsonNode accepted = answer.path("accepted");
+        if (results.isArray() && accepted.isInt() && (mayPass || status == 200 || status == 422)) {
             // Results name items by position, which means nothing unless the node saw the items that were sent.
-            JsonNode accepted = answer.path("accepted");
-            if (accepted.isInt() && accepted.intValue() + results.size() != unconfirmed.length) {
+            if (accepted.intValue() + results.size() != unconfirmed.length) {
                 throw ApiException.notFromANode(response, "results for " + unconfirmed.length + " items");
             }
             setAll(Outcome.ACCEPTED);

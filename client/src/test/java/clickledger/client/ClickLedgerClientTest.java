@@ -54,10 +54,11 @@ class ClickLedgerClientTest {
     @Test
     void repeatsOnlyTheItemsToRetryAndKeepsEachOutcomeWithItsItem() throws IOException {
         Answer mixed = new Answer(503, """
-                {"results": [{"index": 1, "status": "retry", "code": "unknown"},
+                {"accepted": 1,
+                 "results": [{"index": 1, "status": "retry", "code": "unknown"},
                              {"index": 2, "status": "rejected", "code": "too_old", "detail": "31 h old"},
                              {"index": 3, "status": "retry", "code": "unavailable"}]}""");
-        Answer second = new Answer(200, "{\"results\": [{\"index\": 0, \"status\": \"duplicate\"}]}");
+        Answer second = new Answer(200, "{\"accepted\": 1, \"results\": [{\"index\": 0, \"status\": \"duplicate\"}]}");
         try (StubNode node = StubNode.answering(mixed, UNAVAILABLE, second);
                 ClickLedgerClient client =
                         ClickLedgerClient.to(node.url()).batching(4, NEVER).open()) {
@@ -77,7 +78,7 @@ class ClickLedgerClientTest {
     @Test
     void tellsOfEachTryWithItsStatusAndItems() throws IOException {
         Answer half =
-                new Answer(429, "{\"results\": [{\"index\": 1, \"status\": \"retry\", \"code\": \"overloaded\"}]}");
+                new Answer(429, "{\"accepted\": 1, \"results\": [{\"index\": 1, \"status\": \"retry\", \"code\": \"overloaded\"}]}");
         Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
         batch.addJson(new byte[] {'{', '}'}, 0, 2);
         batch.addJson(new byte[] {'{', '}'}, 0, 2);

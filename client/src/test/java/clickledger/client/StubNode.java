@@ -14,7 +14,7 @@ import java.util.function.Function;
 
 /** A scripted node on a free port of the loopback address. It passes health checks, and records the other requests. */
 final class StubNode implements AutoCloseable {
-    static final Answer ALL_ACCEPTED = new Answer(200, "{\"results\":[]}");
+    static final Answer ALL_ACCEPTED = new Answer(200, "{\"accepted\":ITEMS,\"results\":[]}");
 
     record Received(String target, String authorization, String body) {
         List<String> clickIds() {
@@ -44,7 +44,9 @@ final class StubNode implements AutoCloseable {
                     exchange.getRequestHeaders().getFirst("Authorization"),
                     new String(exchange.getRequestBody().readAllBytes(), UTF_8));
             received.add(request);
-            reply(exchange, script.apply(request));
+            Answer answer = script.apply(request);
+            String items = Long.toString(request.body().lines().count());
+            reply(exchange, new Answer(answer.status, answer.body.replace("ITEMS", items)));
         });
         server.start();
     }

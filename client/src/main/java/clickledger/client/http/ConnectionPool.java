@@ -1,5 +1,6 @@
 package clickledger.client.http;
 
+import io.netty.handler.codec.http.HttpStatusClass;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBufUtil;
@@ -166,11 +167,20 @@ final class ConnectionPool {
                 fail(new IOException(url + " sent something that is not an HTTP answer"));
                 return;
             }
+            if (message.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
+                // The answer is still to come.
+                return;
+            }
+            byte[] body = EndMark.wholeBody(message);
+            if (body == null) {
+                fail(new IOException("the answer of " + url + " was cut off"));
+                return;
+            }
             long retryAfterMs = 1000L * message.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0);
             String mediaType =
                     Objects.toString(HttpUtil.getMimeType(message), "").strip().toLowerCase(Locale.ROOT);
             Response response = new Response(
-                    message.status().code(), mediaType, retryAfterMs, ByteBufUtil.getBytes(message.content()));
+                    message.status().code(), mediaType, retryAfterMs, body);
             Exchange finished = release();
             // The node at another of the name's addresses may be able to serve.
             if (HttpUtil.isKeepAlive(message) && !(response.status() == 503 && turnToAnotherAddress())) {

@@ -120,6 +120,9 @@ public final class Connector {
         if (request.body().length > 0) {
             message.headers().set(HttpHeaderNames.CONTENT_TYPE, request.contentType());
         }
+        if (request.method().equals("GET")) {
+            EndMark.askFor(message.headers());
+        }
         if (authorization != null) {
             message.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
         }

@@ -30,6 +30,7 @@ final class Exchange {
 
     final boolean headOnly;
     final HttpVersion version;
+    final @Nullable String endMark;
     final MemoryBudget.Lease lease;
     final long startNs = System.nanoTime();
 
@@ -71,6 +72,7 @@ final class Exchange {
                 head, QueryStringDecoder.builder().semicolonIsNormalChar(true).build(originForm(asUtf8(head.uri()))));
         headOnly = head.method().equals(HttpMethod.HEAD);
         version = head.protocolVersion();
+        endMark = head.headers().get(ReplyWriter.END_MARK);
         keepAlive = HttpUtil.isKeepAlive(head);
         owesContinue = HttpUtil.is100ContinueExpected(head);
     }

@@ -1,5 +1,7 @@
 package clickledger.server.http;
 
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.cluster.machine.Elapsed;
@@ -33,6 +35,9 @@ import org.slf4j.LoggerFactory;
 
 /** Writes one connection's answers, and knows how long the client has been leaving them untaken. */
 final class ReplyWriter {
+    /** Asks for a text at the end of a streamed body, which shows it to be whole across any proxies. */
+    static final AsciiString END_MARK = AsciiString.cached("clickledger-end-mark");
+
     private static final Logger LOG = LoggerFactory.getLogger(ReplyWriter.class);
     private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
@@ -80,13 +85,20 @@ final class ReplyWriter {
                             HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE),
                     content.readableBytes());
         }
+        ChannelPromise done = channel.newPromise();
         if (chunked) {
             headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        } else {
+            ResetUnlessWhole.guard(channel, done);
+        }
+        byte[] end = new byte[0];
+        if (exchange.endMark != null) {
+            headers.set(END_MARK, exchange.endMark);
+            end = exchange.endMark.getBytes(ISO_8859_1);
         }
         channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers))
                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        ChannelPromise done = channel.newPromise();
-        stream(reply.body(), rest, done);
+        stream(reply.body(), rest, end, done);
         return done;
     }
 
@@ -94,10 +106,10 @@ final class ReplyWriter {
         return untakenBytes > 0 && Elapsed.nowMs() - untakenSinceMs > limits.allowedMs(untakenBytes);
     }
 
-    private void stream(byte[] piece, Reply.Chunks rest, ChannelPromise done) {
+    private void stream(byte[] piece, Reply.Chunks rest, byte[] end, ChannelPromise done) {
         send(channel, Unpooled.wrappedBuffer(piece), piece.length).addListener(sent -> {
             if (sent.isSuccess()) {
-                pull(rest, done);
+                pull(rest, end, done);
             } else {
                 done.tryFailure(sent.cause());
             }
@@ -106,7 +118,7 @@ final class ReplyWriter {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
-    private void pull(Reply.Chunks rest, ChannelPromise done) {
+    private void pull(Reply.Chunks rest, byte[] end, ChannelPromise done) {
         Futures.orLog(CompletableFuture.completedFuture(rest)
                 .thenApply(Reply.Chunks::next)
                 .thenCompose(Function.<CompletableFuture<Optional<byte[]>>>identity())
@@ -118,9 +130,9 @@ final class ReplyWriter {
                                         Refusal.of(failure).getMessage());
                                 done.tryFailure(failure);
                             } else if (piece.isPresent()) {
-                                stream(piece.get(), rest, done);
+                                stream(piece.get(), rest, end, done);
                             } else {
-                                channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT, done)
+                                channel.writeAndFlush(new DefaultLastHttpContent(Unpooled.wrappedBuffer(end)), done)
                                         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
                             }
                         },

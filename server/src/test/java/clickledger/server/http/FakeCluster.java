@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import io.netty.handler.ssl.SslContext;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -76,6 +77,10 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     }
 
     public FakeCluster(HttpLimits limits, List<Route> moreRoutes) {
+        this(limits, moreRoutes, null);
+    }
+
+    public FakeCluster(HttpLimits limits, List<Route> moreRoutes, SslContext tls) {
         on(StoreAttempts.class, this::store);
         on(StoreVerdicts.class, this::store);
         on(
@@ -85,7 +90,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
             configDir = Files.createTempDirectory("fake-node");
             api = new HttpApi(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                    null,
+                    tls,
                     limits,
                     new NodeServices(SPEC, true, this, this, () -> nodes, new PrometheusRegistry()),
                     new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),

@@ -1,0 +1,105 @@
+package clickledger.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import clickledger.client.Outcome.Status;
+import clickledger.client.StubNode.Answer;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a node's own whole answer counts, whatever a proxy adds or leaves out. */
+@Timeout(60)
+class ProxyAnswersTest {
+    private static final Click CLICK = new Click("a", 17, 4211, Instant.parse("2027-01-05T12:00:00Z"), 1, null);
+    private static final String END_MARK = "clickledger-end-mark";
+
+    private final AtomicInteger requests = new AtomicInteger();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"100 Continue", "102 Processing", "103 Early Hints\r\nlink: </a.css>; rel=preload"})
+    void anInterimAnswerIsNobodysOutcome(String interim) throws IOException {
+        List<String> bodies = List.of(
+                "{\"accepted\":1,\"results\":[]}",
+                "{\"accepted\":0,\"results\":[{\"index\":0,\"status\":\"rejected\"}]}");
+        try (ServerSocket proxy = serve(_ -> "HTTP/1.1 " + interim + "\r\n\r\n"
+                        + ok("", bodies.get(requests.getAndIncrement() % 2)));
+                ClickLedgerClient client = to(proxy)) {
+            for (Status expected : List.of(Status.ACCEPTED, Status.REJECTED, Status.ACCEPTED)) {
+                assertThat(client.submit(CLICK).join().status()).isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
+    void aDownloadThatLacksItsEndIsFetchedAgain() throws IOException {
+        try (ServerSocket proxy = serve(headers -> {
+                    String mark = headers.getOrDefault(END_MARK, "");
+                    return ok(
+                            "content-type: text/csv\r\n" + END_MARK + ": " + mark + "\r\n",
+                            requests.getAndIncrement() == 0 ? "1\n" : "1\n2\n" + mark);
+                });
+                ClickLedgerClient client = to(proxy)) {
+            assertThat(client.download("/v1/ads.csv", "text/csv")).asString().isEqualTo("1\n2\n");
+        }
+    }
+
+    @Test
+    void aStrangersEmptyResultsConfirmNothing() throws IOException {
+        try (StubNode stranger = StubNode.answering(new Answer(200, "{\"results\":[]}"));
+                ClickLedgerClient client = ClickLedgerClient.to(stranger.url()).open()) {
+            assertThatThrownBy(client.submit(CLICK)::join).hasMessageContaining("from a clickledger node");
+        }
+    }
+
+    private static ClickLedgerClient to(ServerSocket proxy) {
+        return ClickLedgerClient.to("http://127.0.0.1:" + proxy.getLocalPort()).open();
+    }
+
+    private static String ok(String headers, String body) {
+        return "HTTP/1.1 200 OK\r\n" + headers + "content-length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    /** Answers each request with the bytes that the script makes of its headers. */
+    private static ServerSocket serve(Function<Map<String, String>, String> script) throws IOException {
+        ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+        Thread.ofVirtual().start(() -> {
+            while (!server.isClosed()) {
+                try (Socket socket = server.accept()) {
+                    converse(socket, script);
+                } catch (IOException _) {
+                    // The client, or the test, has ended.
+                }
+            }
+        });
+        return server;
+    }
+
+    private static void converse(Socket socket, Function<Map<String, String>, String> script) throws IOException {
+        BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+        while (in.readLine() != null) {
+            Map<String, String> headers = new HashMap<>();
+            for (String line = in.readLine(); !line.isEmpty(); line = in.readLine()) {
+                String[] parts = line.split(": ", 2);
+                headers.put(parts[0], parts[1]);
+            }
+            in.skip(Long.parseLong(headers.get("content-length")));
+            socket.getOutputStream().write(script.apply(headers).getBytes(ISO_8859_1));
+        }
+    }
+}
