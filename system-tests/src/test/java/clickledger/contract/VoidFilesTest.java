@@ -134,11 +134,17 @@ class VoidFilesTest {
     }
 
     @Test
-    void aFileThatWasVoidedUnderItsBareNameIsRetracted() throws IOException {
+    void aVoidUnderTheBareNameIsRetractedOnlyByThatName() throws IOException {
         cluster.store("/v1/verdicts", List.of(verdict("former.csv", "former", "void")));
+        String file = file("vendor-b/former.csv", "click_id,event_time", "former," + NOW);
+        Command guess = run("void", "--retract", file);
+        assertThat(guess.err()).contains("--verdict-id", "0.2.0");
+        assertThat(guess.exitCode()).isOne();
+        run("void", file).succeeded();
+        run("void", "--retract", file).succeeded();
         assertThat(clicksOf(10)).isZero();
-        run("void", "--retract", file("former.csv", "click_id,event_time", "former," + NOW))
-                .succeeded();
+
+        run("void", "--retract", "--verdict-id=former.csv", file).succeeded();
         assertThat(clicksOf(10)).isOne();
     }
 

@@ -146,7 +146,8 @@ public record VerdictFiles(
                     Outcome.Status.REJECTED,
                     code,
                     "no void of the last 60 days has the verdict id " + verdict.verdictId()
-                            + "; if another token or path gave it, pass its stem as --verdict-id (GET /v1/clicks shows the ids)");
+                            + "; if another token or path gave it, pass its stem as --verdict-id, and if release 0.2.0"
+                            + " did, the file's name (GET /v1/clicks shows the ids)");
         }
         return outcome;
     }

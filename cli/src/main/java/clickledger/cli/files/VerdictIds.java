@@ -12,16 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The verdict ids of a file's rows that give none: a stem, then the row's advertiser and time if it has them. So a mended
  * row, and a second click with the same id, is a verdict of its own.
- *
- * @param formerId what release 0.2.0 called all of them
  */
-record VerdictIds(String stem, String formerId) {
+record VerdictIds(String stem) {
     private static final int MAX_ID_CHARACTERS = 128;
     private static final int MAX_NAME_CHARACTERS = 72;
     private static final int HASH_DIGITS = 12;
 
     static VerdictIds named(String verdictId) {
-        return new VerdictIds(verdictId, verdictId);
+        return new VerdictIds(verdictId);
     }
 
     /**
@@ -34,7 +32,7 @@ record VerdictIds(String stem, String formerId) {
                 ? "-"
                 : file.toAbsolutePath().normalize().toString();
         String hash = author == null ? "?".repeat(HASH_DIGITS) : hash(author + "\n" + place);
-        return new VerdictIds(start(name, MAX_NAME_CHARACTERS) + "-" + hash, start(name, MAX_ID_CHARACTERS));
+        return new VerdictIds(start(name, MAX_NAME_CHARACTERS) + "-" + hash);
     }
 
     String of(@Nullable Long advertiserId, @Nullable Instant eventTime) {
@@ -44,9 +42,12 @@ record VerdictIds(String stem, String formerId) {
         return (fits ? stem : start(stem, MAX_NAME_CHARACTERS) + "-" + hash(stem)) + ending;
     }
 
-    /** The ids that the row had before it gained its time or its advertiser, and in release 0.2.0. */
+    /**
+     * The ids that the row had before it gained its time or its advertiser. The bare file name, which release 0.2.0 took
+     * for the id, is not among them, since it may have been any file's of that name.
+     */
     List<String> others(@Nullable Long advertiserId, @Nullable Instant eventTime) {
-        return Stream.of(of(advertiserId, eventTime), of(advertiserId, null), of(null, eventTime), stem, formerId)
+        return Stream.of(of(advertiserId, eventTime), of(advertiserId, null), of(null, eventTime), stem)
                 .distinct()
                 .skip(1)
                 .toList();
