@@ -1,20 +1,20 @@
 package clickledger.client;
 
-import java.util.Set;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 import clickledger.client.Outcome.Status;
 import clickledger.client.http.Callbacks;
 import clickledger.client.http.Nodes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers single items into batches, and hands each item its own outcome.
@@ -23,8 +23,8 @@ import java.util.function.Function;
  * a time, and later ones wait for its outcome.
  */
 final class Batcher {
-    private static final Outcome HELD_BACK =
-            new Outcome(Status.RETRY, "unavailable", "not sent, since an earlier item with this click id is unconfirmed");
+    private static final Outcome HELD_BACK = new Outcome(
+            Status.RETRY, "unavailable", "not sent, since an earlier item with this click id is unconfirmed");
 
     private final Nodes nodes;
     private final Batch.Builder builder;

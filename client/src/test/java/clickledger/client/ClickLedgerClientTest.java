@@ -77,8 +77,9 @@ class ClickLedgerClientTest {
 
     @Test
     void tellsOfEachTryWithItsStatusAndItems() throws IOException {
-        Answer half =
-                new Answer(429, "{\"accepted\": 1, \"results\": [{\"index\": 1, \"status\": \"retry\", \"code\": \"overloaded\"}]}");
+        Answer half = new Answer(
+                429,
+                "{\"accepted\": 1, \"results\": [{\"index\": 1, \"status\": \"retry\", \"code\": \"overloaded\"}]}");
         Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
         batch.addJson(new byte[] {'{', '}'}, 0, 2);
         batch.addJson(new byte[] {'{', '}'}, 0, 2);

@@ -33,7 +33,10 @@ class ItemOrderTest {
         AtomicBoolean takesVoids = new AtomicBoolean();
         List<String> stored = Collections.synchronizedList(new ArrayList<>());
         try (StubNode node = new StubNode(request -> {
-                    String action = ClientJson.MAPPER.readTree(request.body()).get("action").asString();
+                    String action = ClientJson.MAPPER
+                            .readTree(request.body())
+                            .get("action")
+                            .asString();
                     if (action.equals("void") && !takesVoids.get()) {
                         return UNAVAILABLE;
                     }

@@ -37,8 +37,8 @@ class ProxyAnswersTest {
         List<String> bodies = List.of(
                 "{\"accepted\":1,\"results\":[]}",
                 "{\"accepted\":0,\"results\":[{\"index\":0,\"status\":\"rejected\"}]}");
-        try (ServerSocket proxy = serve(_ -> "HTTP/1.1 " + interim + "\r\n\r\n"
-                        + ok("", bodies.get(requests.getAndIncrement() % 2)));
+        try (ServerSocket proxy = serve(
+                        _ -> "HTTP/1.1 " + interim + "\r\n\r\n" + ok("", bodies.get(requests.getAndIncrement() % 2)));
                 ClickLedgerClient client = to(proxy)) {
             for (Status expected : List.of(Status.ACCEPTED, Status.REJECTED, Status.ACCEPTED)) {
                 assertThat(client.submit(CLICK).join().status()).isEqualTo(expected);

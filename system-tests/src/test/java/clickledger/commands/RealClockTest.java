@@ -1,24 +1,21 @@
 package clickledger.commands;
 
 import static clickledger.support.Command.clickledger;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.local.LocalCluster;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
+import clickledger.manual.Example;
 import clickledger.support.Command;
 import clickledger.support.Ports;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -111,38 +108,26 @@ class RealClockTest {
 
     @Test
     void theDocumentedCurlCommandIsAccepted(@TempDir Path directory) throws Exception {
-        assertThat(runExample("sh", directory.resolve("send.sh"), "sh")).containsPattern("\"accepted\": ?1");
+        assertThat(runExample(Example.CURL, directory)).containsPattern("\"accepted\": ?1");
     }
 
     @Test
     void theDocumentedPythonSenderIsAccepted(@TempDir Path directory) throws Exception {
-        assertThat(runExample("python", directory.resolve("send.py"), "python3"))
-                .contains("rejected: []");
+        assertThat(runExample(Example.PYTHON, directory)).contains("rejected: []");
     }
 
     @Test
     void theDocumentedJavaSenderIsAccepted(@TempDir Path directory) throws Exception {
-        String java = System.getProperty("java.home") + "/bin/java";
-        assertThat(runExample("java", directory.resolve("Send.java"), java)).contains("confirmed: true");
+        assertThat(runExample(Example.JAVA, directory)).contains("confirmed: true");
     }
 
     private static Command load(String options) {
         return clickledger("load " + options + SMALL, "--dir", cluster.directory());
     }
 
-    private static String runExample(String language, Path file, String interpreter) throws Exception {
-        Matcher example = Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
-                .matcher(Files.readString(Path.of("../docs/client.md")));
-        assertThat(example.find()).isTrue();
-        Files.writeString(file, example.group(1));
-        ProcessBuilder builder = new ProcessBuilder(interpreter, file.toString()).redirectErrorStream(true);
-        builder.environment().put("CLICKLEDGER_URL", cluster.urls().getFirst());
-        builder.environment().put("CLICKLEDGER_TOKEN", cluster.token());
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        builder.environment().put("no_proxy", "127.0.0.1");
-        Process process = builder.start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertThat(process.waitFor()).as(output).isZero();
-        return output;
+    private static String runExample(Example example, Path directory) throws Exception {
+        return example.run(directory, cluster.urls().getFirst(), cluster.token())
+                .succeeded()
+                .out();
     }
 }

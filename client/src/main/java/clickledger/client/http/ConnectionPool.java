@@ -1,15 +1,14 @@
 package clickledger.client.http;
 
-import io.netty.handler.codec.http.HttpStatusClass;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -179,8 +178,7 @@ final class ConnectionPool {
             long retryAfterMs = 1000L * message.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0);
             String mediaType =
                     Objects.toString(HttpUtil.getMimeType(message), "").strip().toLowerCase(Locale.ROOT);
-            Response response = new Response(
-                    message.status().code(), mediaType, retryAfterMs, body);
+            Response response = new Response(message.status().code(), mediaType, retryAfterMs, body);
             Exchange finished = release();
             // The node at another of the name's addresses may be able to serve.
             if (HttpUtil.isKeepAlive(message) && !(response.status() == 503 && turnToAnotherAddress())) {

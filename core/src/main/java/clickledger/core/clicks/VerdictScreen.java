@@ -1,21 +1,20 @@
 package clickledger.core.clicks;
 
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.Collections;
+import static java.util.stream.Collectors.toList;
+
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Takes out of a request the verdicts that the leader refuses. They are never logged, so no rule of counting has to know

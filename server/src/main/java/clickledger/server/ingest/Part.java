@@ -1,6 +1,5 @@
 package clickledger.server.ingest;
 
-import java.util.function.Consumer;
 import clickledger.core.clicks.Stored;
 import clickledger.core.replica.Refusal;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one HTTP request that go to one click shard. They are stored together, in order, or not at all. */

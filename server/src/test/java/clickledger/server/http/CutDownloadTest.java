@@ -110,7 +110,9 @@ class CutDownloadTest {
                         "text/plain",
                         _ -> new Download()
                                 .add(
-                                        cursor -> cursor == null ? CompletableFuture.completedFuture("first\n") : lastPage,
+                                        cursor -> cursor == null
+                                                ? CompletableFuture.completedFuture("first\n")
+                                                : lastPage,
                                         page -> page.equals("first\n") ? "on" : null,
                                         page -> page.getBytes(UTF_8))
                                 .reply("text/plain"));

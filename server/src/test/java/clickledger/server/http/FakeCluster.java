@@ -1,6 +1,5 @@
 package clickledger.server.http;
 
-import io.netty.handler.ssl.SslContext;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -25,6 +24,7 @@ import clickledger.recount.Scratch;
 import clickledger.server.admin.auth.Secrets;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.node.HttpApi;
+import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,5 @@
 package clickledger.core.clicks.verdicts;
 
-import org.jspecify.annotations.Nullable;
 import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -18,6 +17,7 @@ import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Applies verdicts, and valid attempts, to the histories in a {@link VerdictStore}. It is deterministic. */
 public final class Verdicts {
