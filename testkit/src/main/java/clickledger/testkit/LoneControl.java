@@ -21,14 +21,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A control shard of one replica, on the manual clock. It reaches no other shard unless a test overrides that. */
 public class LoneControl extends LoneContext<MemoryFileStore> implements Shards {
+    private final Replica.Factory factory;
     private Replica replica;
     private @Nullable Checkpoint saved;
     private long index;
 
-    @SuppressWarnings("this-escape")
     public LoneControl(ClusterSpec spec) {
+        this(spec, ControlReplica::new);
+    }
+
+    @SuppressWarnings("this-escape")
+    public LoneControl(ClusterSpec spec, Replica.Factory factory) {
         super(ShardId.CONTROL, spec, new MemoryFileStore());
-        replica = new ControlReplica(this, null);
+        this.factory = factory;
+        replica = factory.open(this, null);
         loop.execute(() -> replica.leadershipChanged(true));
     }
 
@@ -45,7 +51,7 @@ public class LoneControl extends LoneContext<MemoryFileStore> implements Shards 
 
     public void startFrom(Checkpoint checkpoint) {
         loop = new ManualLoop();
-        replica = new ControlReplica(this, checkpoint);
+        replica = factory.open(this, checkpoint);
         replica.leadershipChanged(true);
     }
 

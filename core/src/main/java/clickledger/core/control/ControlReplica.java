@@ -43,6 +43,7 @@ public final class ControlReplica implements Replica {
     private static final String NO_CONCERN = "";
 
     private static final long CHECKPOINT_DELAY_MS = 10_000;
+    private static final long AMPLE_HEAP_BYTES = 2L << 30;
 
     private final ReplicaContext context;
     private final SortedMap<String, Concern> concerns = new TreeMap<>();
@@ -54,30 +55,34 @@ public final class ControlReplica implements Replica {
 
     /** Its reference is the shard's {@link Replica.Factory}. The concerns' names are stored, and never change. */
     public ControlReplica(ReplicaContext context, @Nullable Checkpoint checkpoint) {
-        this(context, checkpoint, Map.of());
+        this(context, checkpoint, Map.of(), AMPLE_HEAP_BYTES);
     }
 
-    /** With {@code more} concerns, which know of things outside the rules, such as addresses. */
-    public ControlReplica(
-            ReplicaContext context, @Nullable Checkpoint checkpoint, Map<String, Concern.Factory<?>> more) {
+    private ControlReplica(
+            ReplicaContext context, @Nullable Checkpoint checkpoint, Map<String, Concern.Factory<?>> more, long heapBytes) {
         this.context = context;
         Map<String, byte[]> saved = checkpoint == null ? Map.of() : load(checkpoint);
         ClusterClock clock = add("clock", saved, ClusterClock::new);
         GapKeeper gap =
                 add(GapKeeper.NAME, saved, (control, state) -> new GapKeeper(control, state, clock::nowMsOrRefuse));
         add(PERIODS, saved, (control, state) -> new Periods(control, state, clock, gap));
-        add(RULES, saved, (control, state) -> new RuleTable(control, state, clock));
+        add(RULES, saved, (control, state) -> new RuleTable(control, state, clock, heapBytes));
         add("tokens", saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse));
         new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
         saved.keySet().forEach(this::concern);
     }
 
-    /** Builds replicas that have {@code more} concerns. */
+    /** Builds replicas that have {@code more} concerns, which know of things outside the rules, such as addresses. */
     public static Factory factory(Map<String, Concern.Factory<?>> more) {
+        return factory(more, AMPLE_HEAP_BYTES);
+    }
+
+    /** The same, for a node with this heap. */
+    public static Factory factory(Map<String, Concern.Factory<?>> more, long heapBytes) {
         return new Factory() {
             @Override
             public Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint) {
-                return new ControlReplica(context, checkpoint, more);
+                return new ControlReplica(context, checkpoint, more, heapBytes);
             }
 
             // Replicas take checkpoints at their own times, but all take one of the last entry before a pause.

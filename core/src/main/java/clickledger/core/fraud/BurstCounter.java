@@ -6,8 +6,10 @@ import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.replica.Refusal;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.Object2BooleanOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -23,28 +25,34 @@ final class BurstCounter {
 
     private final ClickLogs logs;
     private final int limit;
+    private final BurstRoom.Seat seat;
 
-    /** 32 MB. A count that reaches the largest value stays there. */
-    private final char[] bucketClicks = new char[Burst.BUCKETS];
+    /** With a small heap, several buckets share a count. One that reaches the largest value stays there. */
+    private final char[] bucketClicks;
 
     /** A bucket never falls below the limit again, so no later click of these is missed. */
-    private final Map<Burst, Long> exactClicks = new HashMap<>();
+    private final Object2LongMap<BurstKey> exactClicks = new Object2LongOpenHashMap<>();
+
+    /** The bursts of crowded buckets in the part that is being counted. */
+    private Object2LongMap<BurstKey> freshClicks = new Object2LongOpenHashMap<>();
 
     private List<Long> counted;
 
-    BurstCounter(ClickLogs logs, int limit) {
+    /** @param buckets a power of two */
+    BurstCounter(ClickLogs logs, int limit, int buckets, BurstRoom.Seat seat) {
         this.logs = logs;
         this.limit = limit;
-        this.counted = logs.starts();
+        this.seat = seat;
+        bucketClicks = new char[buckets];
+        counted = logs.starts();
     }
 
     /**
      * Counts on to {@code end}, and gives the bursts over the limit that have clicks after {@code from}: each with
      * whether it has clicks before {@code from} that were within the limit there. The filter may only narrow.
      */
-    CompletableFuture<Map<Burst, Boolean>> offenders(ClickFilter filter, List<Long> from, List<Long> end) {
+    CompletableFuture<Map<BurstKey, Boolean>> offenders(ClickFilter filter, List<Long> from, List<Long> end) {
         IntSet crowded = new IntOpenHashSet();
-        Map<Burst, Long> fresh = new HashMap<>();
         List<Long> before = counted;
         counted = end;
         return logs.buckets(filter, before, from, this::add)
@@ -53,46 +61,60 @@ final class BurstCounter {
                         requireRoom(crowded.size());
                     }
                 }))
-                .thenCompose(_ ->
-                        logs.sum(filter, crowded.intStream().sorted().toArray(), from, end, sum -> add(fresh, sum)))
-                .thenCompose(_ -> countEarlier(filter, fresh.keySet(), from))
-                .thenApply(_ -> judge(fresh));
+                .thenCompose(_ -> logs.sum(filter, crowded.intStream().sorted().toArray(), from, end, this::addFresh))
+                .thenCompose(_ -> countEarlier(filter, from))
+                .thenApply(_ -> judge());
+    }
+
+    int heldBursts() {
+        return exactClicks.size() + freshClicks.size();
     }
 
     /** Sorted, as a search takes them. */
-    static int[] bucketsOf(Collection<Burst> bursts) {
-        return bursts.stream().mapToInt(Burst::bucket).sorted().distinct().toArray();
+    static int[] bucketsOf(Collection<BurstKey> bursts) {
+        return bursts.stream().mapToInt(BurstKey::bucket).sorted().distinct().toArray();
     }
 
     /** The filter, for no more minutes than the bursts span. */
-    static ClickFilter narrow(ClickFilter filter, Collection<Burst> bursts) {
+    static ClickFilter narrow(ClickFilter filter, Collection<BurstKey> bursts) {
         LongSummaryStatistics startsMs =
-                bursts.stream().mapToLong(Burst::startMs).summaryStatistics();
+                bursts.stream().mapToLong(BurstKey::startMs).summaryStatistics();
         return filter.within(startsMs.getMin(), startsMs.getMax() + Burst.MINUTE_MS);
     }
 
     /** Says whether the bucket may be over the limit now. */
     private boolean add(int bucket) {
-        return bucketClicks[bucket] == Character.MAX_VALUE || ++bucketClicks[bucket] > limit;
+        int slot = bucket & (bucketClicks.length - 1);
+        return bucketClicks[slot] == Character.MAX_VALUE || ++bucketClicks[slot] > limit;
     }
 
-    private CompletableFuture<?> countEarlier(ClickFilter filter, Collection<Burst> bursts, List<Long> end) {
-        Map<Burst, Long> earlier = new HashMap<>();
-        bursts.stream().filter(burst -> !exactClicks.containsKey(burst)).forEach(burst -> earlier.put(burst, 0L));
+    private void addFresh(ClickSum sum) {
+        freshClicks.mergeLong(BurstKey.of(sum.burst()), sum.clicks(), Long::sum);
+        requireRoom(freshClicks.size());
+    }
+
+    private CompletableFuture<?> countEarlier(ClickFilter filter, List<Long> end) {
+        Object2LongMap<BurstKey> earlier = new Object2LongOpenHashMap<>(freshClicks.size());
+        freshClicks.keySet().stream()
+                .filter(burst -> !exactClicks.containsKey(burst))
+                .forEach(burst -> earlier.put(burst, 0));
         return logs.sum(
                         narrow(filter, earlier.keySet()),
                         bucketsOf(earlier.keySet()),
                         logs.starts(),
                         end,
-                        sum -> earlier.computeIfPresent(sum.burst(), (_, clicks) -> clicks + sum.clicks()))
+                        sum -> earlier.computeLongIfPresent(
+                                BurstKey.of(sum.burst()), (_, clicks) -> clicks + sum.clicks()))
                 .thenRun(() -> exactClicks.putAll(earlier));
     }
 
-    private Map<Burst, Boolean> judge(Map<Burst, Long> fresh) {
+    private Map<BurstKey, Boolean> judge() {
+        Object2LongMap<BurstKey> fresh = freshClicks;
+        freshClicks = new Object2LongOpenHashMap<>();
         requireRoom(exactClicks.size());
-        Map<Burst, Boolean> offenders = new HashMap<>();
+        Map<BurstKey, Boolean> offenders = new Object2BooleanOpenHashMap<>(fresh.size());
         fresh.forEach((burst, clicks) -> {
-            long total = exactClicks.merge(burst, clicks, Long::sum);
+            long total = exactClicks.mergeLong(burst, clicks, Long::sum);
             if (total > limit) {
                 offenders.put(burst, total > clicks && total - clicks <= limit);
             }
@@ -100,17 +122,13 @@ final class BurstCounter {
         return offenders;
     }
 
-    private static void add(Map<Burst, Long> counts, ClickSum sum) {
-        counts.merge(sum.burst(), (long) sum.clicks(), Long::sum);
-        requireRoom(counts.size());
-    }
-
-    private static void requireRoom(int bursts) {
+    private void requireRoom(int bursts) {
         if (bursts > MAX_EXACT_BURSTS) {
             throw new Refusal(
                     Refusal.Code.INVALID,
                     "over " + MAX_EXACT_BURSTS + " combinations of source, ad and minute are near or over"
                             + " max_clicks_per_minute; raise it, name an advertiser or a source, or take a shorter time");
         }
+        seat.requireRoom(this);
     }
 }

@@ -20,10 +20,12 @@ final class Previews {
     private static final long TIME_MS = RuleRequests.PREVIEW_TIMEOUT_MS - 15_000;
 
     private final ReplicaContext context;
+    private final BurstRoom room;
     private int running;
 
-    Previews(ReplicaContext context) {
+    Previews(ReplicaContext context, BurstRoom room) {
         this.context = context;
+        this.room = room;
     }
 
     CompletableFuture<Touched> of(RuleTerms terms) {
@@ -36,18 +38,22 @@ final class Previews {
                 throw new Refusal(Refusal.Code.INVALID, "the preview takes too long; ask for a shorter time");
             }
         });
+        BurstRoom.Seat seat = room.new Seat();
         CompletableFuture<Touched> touched =
-                logs.ends().thenCompose(ends -> sum(terms, logs, ClickLogs.positions(ends)));
+                logs.ends().thenCompose(ends -> sum(terms, logs, seat, ClickLogs.positions(ends)));
         running++;
-        return touched.whenComplete((_, _) -> running--);
+        return touched.whenComplete((_, _) -> {
+ running--;
+ seat.leave();
+ });
     }
 
-    private CompletableFuture<Touched> sum(RuleTerms terms, ClickLogs logs, List<Long> end) {
+    private CompletableFuture<Touched> sum(RuleTerms terms, ClickLogs logs, BurstRoom.Seat seat, List<Long> end) {
         SortedMap<Integer, PeriodShare> periods = new TreeMap<>();
         Integer limit = terms.maxClicksPerMinute();
         CompletableFuture<?> summed = limit == null
                 ? logs.sumWithVoidApart(terms.filter(), null, end, sum -> add(periods, sum))
-                : new BurstCounter(logs, limit)
+                : seat.passingCounter(logs, limit)
                         .offenders(terms.filter(), logs.starts(), end)
                         .thenApply(Map::keySet)
                         .thenCompose(bursts -> logs.sumWithVoidApart(
@@ -55,7 +61,7 @@ final class Previews {
                                 BurstCounter.bucketsOf(bursts),
                                 end,
                                 sum -> {
-                                    if (bursts.contains(sum.burst())) {
+                                    if (bursts.contains(BurstKey.of(sum.burst()))) {
                                         add(periods, sum);
                                     }
                                 }));

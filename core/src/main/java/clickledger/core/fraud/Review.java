@@ -8,7 +8,6 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.explain.Search;
-import clickledger.core.explain.Search.Burst;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
@@ -50,7 +49,7 @@ final class Review {
     private final long settledBeforeMs;
 
     /** Null for a rule with no limit. */
-    private @Nullable Set<Burst> offenders;
+    private @Nullable Set<BurstKey> offenders;
 
     private long clicks;
     private BigInteger costMicros = BigInteger.ZERO;
@@ -78,9 +77,9 @@ final class Review {
     }
 
     /** See {@link #canBegin}. The rule's voids must be stored. It fails while a shard's leader has not checked the period. */
-    static CompletableFuture<Review> begin(ClickLogs unchecked, RuleTable.Stored stored, Asked asked) {
+    static CompletableFuture<Review> begin(ClickLogs unchecked, BurstRoom.Seat seat, RuleTable.Stored stored, Asked asked) {
         ClickLogs logs = unchecked.afterCheckOf(asked.period());
-        return logs.ends().thenCompose(ends -> new Review(logs, stored, asked, ends).findOffenders());
+        return logs.ends().thenCompose(ends -> new Review(logs, stored, asked, ends).findOffenders(seat));
     }
 
     Asked asked() {
@@ -117,11 +116,11 @@ final class Review {
         return ends.stream().mapToLong(Search.End::stampMs).max().orElseThrow();
     }
 
-    private CompletableFuture<Review> findOffenders() {
+    private CompletableFuture<Review> findOffenders(BurstRoom.Seat seat) {
         Integer limit = rule.terms().maxClicksPerMinute();
         return limit == null
                 ? completedFuture(this)
-                : new BurstCounter(logs, limit)
+                : seat.passingCounter(logs, limit)
                         .offenders(filter, logs.starts(), clicksEnd)
                         .thenApply(found -> {
                             offenders = found.keySet();
@@ -179,7 +178,7 @@ final class Review {
         return filter.matchesAdvertiser(click.advertiserId())
                 && filter.matchesAd(click.adId())
                 && (filter.source() == null || filter.source().equals(click.source()))
-                && (offenders == null || offenders.contains(Burst.of(click)));
+                && (offenders == null || offenders.contains(BurstKey.of(click)));
     }
 
     private int rowsAShard() {

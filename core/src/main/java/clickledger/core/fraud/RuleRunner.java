@@ -1,5 +1,6 @@
 package clickledger.core.fraud;
 
+import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.StoreVerdicts;
@@ -48,6 +49,7 @@ final class RuleRunner {
     private final RuleTable table;
     private final long id;
     private final ClickLogs logs;
+    private final BurstRoom.Seat seat;
     private @Nullable Sweep sweep;
     private @Nullable Review review;
     private @Nullable Long checkedThroughMs;
@@ -64,7 +66,8 @@ final class RuleRunner {
     private List<Long> voidsEnd = List.of();
     private long loggedAtMs;
 
-    private RuleRunner(ReplicaContext context, RuleTable table, long id) {
+    private RuleRunner(ReplicaContext context, RuleTable table, long id, BurstRoom room) {
+        seat = room.new Seat();
         this.loop = context.loop();
         this.table = table;
         this.id = id;
@@ -72,14 +75,16 @@ final class RuleRunner {
         logs = new ClickLogs(context, term::requireOpen);
     }
 
-    static RuleRunner start(ReplicaContext context, RuleTable table, long id) {
-        RuleRunner runner = new RuleRunner(context, table, id);
+    static RuleRunner start(ReplicaContext context, RuleTable table, long id, BurstRoom room) {
+        RuleRunner runner = new RuleRunner(context, table, id, room);
         runner.term.execute(runner::run);
         return runner;
     }
 
     void stop() {
         term.end();
+        seat.leave();
+        table.endReview(id);
     }
 
     Rule describe(Rule logged) {
@@ -100,6 +105,10 @@ final class RuleRunner {
             if (failure != null) {
                 sweep = null;
                 review = null;
+                seat.leave();
+            }
+            if (review == null && !term.hasEnded()) {
+                table.endReview(id);
             }
             term.schedule(failure == null ? pauseMs : RETRY_MS, this::run);
         });
@@ -114,10 +123,12 @@ final class RuleRunner {
             return review(stored, review);
         }
         Review.Asked asked = stored.dueReview();
-        return asked != null
-                        && Review.canBegin(stored, asked, logs.context().spec().calendar())
-                ? beginReview(stored, asked)
-                : findMore(stored);
+        if (asked != null
+                && Review.canBegin(stored, asked, logs.context().spec().calendar())
+                && table.tryBeginReview(id)) {
+            return beginReview(stored, asked);
+        }
+        return stored.rule().isVoiding() ? findMore(stored) : completedFuture(WATCH_INTERVAL_MS);
     }
 
     private CompletableFuture<?> sendOutbox(Stored stored) {
@@ -153,7 +164,7 @@ final class RuleRunner {
 
     private CompletableFuture<Long> findMore(Stored stored) {
         Sweep running = sweep == null
-                ? new Sweep(logs, stored.rule().terms(), stored.work().pass())
+                ? new Sweep(logs, seat, stored.rule().terms(), stored.work().pass())
                 : sweep;
         sweep = running;
         return running.step()
@@ -172,15 +183,17 @@ final class RuleRunner {
         Outcome before = describe(stored.rule()).outcome();
         // A pass counts as checked only in the step after its last find, when its voids are stored.
         boolean checked = pass.isComplete() && all.isEmpty();
+        // While clicks keep coming every pass finds some, but the voids of the one before are stored.
+        long throughMs = checked ? pass.endMs() : pass.fromMs();
         boolean over = pass.endMs() - ClickRules.MAX_AGE_MS
                 >= stored.rule().terms().filter().toEventMs();
         Outcome outcome = new Outcome(
-                !checked ? before.state() : over ? State.DONE : State.WATCHING,
+                throughMs == 0 ? before.state() : checked && over ? State.DONE : State.WATCHING,
                 before.voidedClicks() + all.size(),
                 before.voidedCostMicros()
                         .add(BigInteger.valueOf(
                                 all.stream().mapToLong(Attempt::costMicros).sum())),
-                checked ? Long.valueOf(pass.endMs()) : before.checkedThroughMs(),
+                throughMs == 0 ? null : Math.max(throughMs, Objects.requireNonNullElse(before.checkedThroughMs(), 0L)),
                 null);
         checkedThroughMs = outcome.checkedThroughMs();
         long pauseMs = checked ? WATCH_INTERVAL_MS : 0;
@@ -207,7 +220,7 @@ final class RuleRunner {
 
     /** While a shard has yet to check the period, a rule that watches goes on watching. */
     private CompletableFuture<Long> beginReview(Stored stored, Review.Asked asked) {
-        return Review.begin(logs, stored, asked)
+        return Review.begin(logs, seat, stored, asked)
                 .thenApply(begun -> {
                     review = begun;
                     // Its counts of bursts are from before the mend.

@@ -1,5 +1,7 @@
 package clickledger.core.fraud;
 
+import java.util.HashSet;
+import java.util.Set;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.fraud.Rule.State;
@@ -71,17 +73,23 @@ public final class RuleTable implements Concern {
 
     private static final int MAX_VOIDING_WITH_LIMIT = 4;
 
+    /** One mend can ask any number of finished rules for a review, and each holds rows and counts. */
+    private static final int MAX_REVIEWING = 2;
+
     private final ControlContext control;
     private final ClusterClock clock;
+    private final BurstRoom room;
     private final Previews previews;
     private final List<Stored> rules = new ArrayList<>();
     private final SortedMap<Long, RuleRunner> runners = new TreeMap<>();
+    private final Set<Long> reviewing = new HashSet<>();
     private boolean leading;
 
-    public RuleTable(ControlContext control, byte @Nullable [] saved, ClusterClock clock) {
+    public RuleTable(ControlContext control, byte @Nullable [] saved, ClusterClock clock, long heapBytes) {
         this.control = control;
         this.clock = clock;
-        this.previews = new Previews(control.replica());
+        room = new BurstRoom(heapBytes);
+        previews = new Previews(control.replica(), room);
         if (saved != null) {
             rules.addAll(Wire.decode(saved, Saved.class).rules());
         }
@@ -141,6 +149,14 @@ public final class RuleTable implements Concern {
             throw new Refusal(Refusal.Code.NOT_FOUND, "there is no rule " + id);
         }
         return rules.get((int) id - 1);
+    }
+
+    boolean tryBeginReview(long id) {
+        return reviewing.size() < MAX_REVIEWING && reviewing.add(id);
+    }
+
+    void endReview(long id) {
+        reviewing.remove(id);
     }
 
     CompletableFuture<Rule> propose(Entry entry) {
@@ -250,7 +266,7 @@ public final class RuleTable implements Concern {
         if (!unfinished && runners.containsKey(rule.id())) {
             runners.remove(rule.id()).stop();
         } else if (unfinished && leading) {
-            runners.computeIfAbsent(rule.id(), id -> RuleRunner.start(control.replica(), this, id));
+            runners.computeIfAbsent(rule.id(), id -> RuleRunner.start(control.replica(), this, id, room));
         }
     }
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.explain.Search;
-import clickledger.core.explain.Search.Burst;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import java.util.List;
@@ -28,10 +27,11 @@ final class Sweep {
     static final long VOID_REACH_MS = 60 * ClickRules.MAX_AGE_MS - 3_600_000;
 
     private final ClickLogs logs;
+    private final BurstRoom.Seat seat;
     private final RuleTerms terms;
 
     /** The bursts over the limit that have clicks in this pass, and whether they have earlier clicks left to void. */
-    private Map<Burst, Boolean> offenders = Map.of();
+    private Map<BurstKey, Boolean> offenders = Map.of();
 
     /** It can't forget, so it is replaced once a day of what it has counted no longer matters. */
     private @Nullable BurstCounter counter;
@@ -42,8 +42,9 @@ final class Sweep {
     private ClickFilter filter;
     private int @Nullable [] buckets;
 
-    Sweep(ClickLogs logs, RuleTerms terms, Pass pass) {
+    Sweep(ClickLogs logs, BurstRoom.Seat seat, RuleTerms terms, Pass pass) {
         this.logs = logs;
+        this.seat = seat;
         this.terms = terms;
         this.pass = pass;
         this.filter = terms.filter();
@@ -95,7 +96,7 @@ final class Sweep {
             return completedFuture(pass);
         }
         if (counter == null || filter.fromEventMs() - counterFromMs >= ClickRules.MAX_AGE_MS) {
-            counter = new BurstCounter(logs, limit);
+            counter = seat.lastingCounter(logs, limit);
             counterFromMs = filter.fromEventMs();
         }
         return counter.offenders(filter, pass.from(), pass.end()).thenAccept(found -> {
@@ -120,7 +121,7 @@ final class Sweep {
         if (terms.maxClicksPerMinute() == null) {
             return true;
         }
-        Boolean hasEarlierClicks = offenders.get(Burst.of(click.attempt()));
+        Boolean hasEarlierClicks = offenders.get(BurstKey.of(click.attempt()));
         return hasEarlierClicks != null && (hasEarlierClicks || click.position() >= firstNewPosition);
     }
 }

@@ -36,7 +36,7 @@ public final class Replicas {
             case CONTROL ->
                 ControlReplica.factory(Map.of(
                         RosterKeeper.NAME,
-                        (control, saved) -> new RosterKeeper(control, saved, Roster.founding(config.definition()))));
+                        (control, saved) -> new RosterKeeper(control, saved, Roster.founding(config.definition()))), config.heapBytes());
         };
     }
 

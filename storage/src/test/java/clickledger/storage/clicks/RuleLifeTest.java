@@ -1,5 +1,6 @@
 package clickledger.storage.clicks;
 
+import java.util.ArrayList;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,6 +77,51 @@ class RuleLifeTest {
         assertThat(outcome(1).state()).isEqualTo(State.DONE);
         assertThat(shard.netClicks()).isZero();
         assertLogsNothingMore();
+    }
+
+    @Test
+    void aRuleCatchesUpThoughItsSourceKeepsSending() {
+        List<Rule.Outcome> seen = new ArrayList<>();
+        interception = request -> {
+            if (request instanceof Search.ReadEnd && seen.size() < 5) {
+                seen.add(outcome(1));
+                shard.store(new Attempt("live-" + seen.size(), 1, 1, START_MS, 5, null));
+            }
+            return null;
+        };
+
+        create(of(1));
+
+        assertThat(seen.get(1).state()).isEqualTo(State.APPLYING);
+        assertThat(seen.get(1).checkedThroughMs()).isNull();
+        assertThat(seen.get(2).state()).isEqualTo(State.WATCHING);
+        assertThat(seen.get(2).checkedThroughMs()).isEqualTo(START_MS);
+    }
+
+    @Test
+    void finishedRulesAreReviewedTwoAtATime() {
+        for (int rule = 1; rule <= 10; rule++) {
+            create(between(START_MS, START_MS + rule));
+        }
+        moveTo(START_MS + 2 * DAY_MS);
+        assertThat(list(11, 10)).allMatch(rule -> rule.outcome().state() == State.DONE);
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        interception = request -> {
+            if (!(request instanceof AfterCheck<?> after)) {
+                return null;
+            }
+            reviewSteps++;
+            return answered.thenApply(_ -> shard.call(after.request()));
+        };
+        long before = control.entries();
+
+        control.ask(new ReviewRules(shard.spec().calendar().periodOf(START_MS)));
+        control.loop().run(5000);
+        assertThat(reviewSteps).isEqualTo(2);
+
+        answered.complete(null);
+        control.loop().run(20_000);
+        assertThat(control.entries() - before).as("the mend, and each review's end").isEqualTo(1 + 10);
     }
 
     @Test
