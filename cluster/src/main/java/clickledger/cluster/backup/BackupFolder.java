@@ -1,7 +1,6 @@
 package clickledger.cluster.backup;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
+import clickledger.cluster.config.FolderLock;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.machine.Disk;
@@ -15,10 +14,8 @@ import clickledger.storage.disk.Durable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -44,24 +41,23 @@ public record BackupFolder(Disk disk) {
     }
 
     /**
-     * Creates the folder if need be, readable by its owner alone, and keeps any other backup out until closed. It refuses
-     * a folder that is in use for something else.
+     * Creates the folder if need be, and keeps any other backup out until closed. It refuses a folder that is in use for
+     * something else. The folder itself may be another user's mount point, so it is the shards' folders that keep others out.
      */
     public static Closeable lock(Path directory) throws IOException {
         if (!Files.exists(directory)) {
             Durable.createDirectories(directory);
-            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
         }
         BackupFolder folder = new BackupFolder(directory);
         if (folder.snapshots().isEmpty()) {
             folder.requireOnlyOwnFiles();
         }
-        FileChannel channel = FileChannel.open(directory.resolve(LOCK), CREATE, WRITE);
-        if (channel.tryLock() == null) {
-            channel.close();
-            throw new ConfigException("another backup is writing to " + directory);
+        for (String name : folder.disk.list("")) {
+            if (SHARD_FOLDER.matcher(name).matches()) {
+                Durable.keepToOwner(directory.resolve(name));
+            }
         }
-        return channel;
+        return FolderLock.take(directory.resolve(LOCK), "another backup is writing to " + directory);
     }
 
     /** Oldest first. */

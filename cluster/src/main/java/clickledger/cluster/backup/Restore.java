@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.identity.DataFolder;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
@@ -55,10 +56,11 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
 
     /** Copies and checks the files of the node's shards. It can be run again until the node has started. */
     public void seed(NodeConfig config) throws IOException {
-        seed(new Seeding(config));
+        DataFolder.take(config, data -> seed(new Seeding(config, data))).close();
     }
 
     public void seed(Seeding seeding) throws IOException {
+        seeding.begin();
         for (ShardId shard : seeding.shards()) {
             Checkpoint checkpoint = snapshot.of(shard);
             BackedUpFiles backedUp = folder.files(shard);

@@ -9,7 +9,6 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -47,7 +46,7 @@ public record NodeConfig(Path configDir, ClusterDefinition definition, Settings 
     /** Creates the folder, readable by its owner alone because it holds keys. */
     public void write() throws IOException {
         Durable.createDirectories(configDir);
-        Files.setPosixFilePermissions(configDir, PosixFilePermissions.fromString("rwx------"));
+        Durable.keepToOwner(configDir);
         settings.write(configDir.resolve(SETTINGS_FILE));
         definition.write(configDir);
     }

@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.Disk;
@@ -18,14 +17,13 @@ import java.util.List;
  * them, so a replica that joins later copies the checkpoint and can't replay the log onto an empty state.
  */
 public record Seeding(NodeConfig config, Disk data) {
-    public Seeding {
-        if (data.exists(DiskLabel.FILE)) {
-            throw new ConfigException(config.dataDir() + " has been used by a node; a restore needs an unused one");
-        }
-    }
-
     public Seeding(NodeConfig config) {
         this(config, new LocalDisk(config.dataDir()));
+    }
+
+    /** Refuses a folder that a node has used, and marks it as this node's. */
+    public void begin() throws IOException {
+        DiskLabel.assignForRestore(config, data);
     }
 
     public Path filesFolder(ShardId shard) {

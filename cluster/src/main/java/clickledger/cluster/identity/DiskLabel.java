@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 /**
  * Says whose a data folder is.
  *
+ * @param diskId zero from a restore until the node first starts
  * @param blank true until it is settled whether this disk founds the node's replicas
  */
 @Format("disks.label")
@@ -39,27 +40,58 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
         if (!clusterId.equals(ownClusterId) || node != config.nodeId()) {
             throw new ConfigException(data.describe("") + " holds the data of node " + node + " of cluster " + clusterId
                     + ", but this is node " + config.nodeId() + " of cluster " + ownClusterId
-                    + "; name another data.dir, or empty this one");
+                    + (isFromRestore()
+                            ? "; run restore for this node, or empty the folder"
+                            : "; name another data.dir, or empty this one"));
         }
     }
 
-    static DiskLabel readOrCreate(NodeConfig config, Disk data, long newDiskId) throws IOException {
+    /** Gives the label, if there is a sound one. Refuses a folder that is another node's, a backup or an export. */
+    public static Optional<DiskLabel> requireOwn(NodeConfig config, Disk data) throws IOException {
         Optional<DiskLabel> found = read(data);
-        if (found.isPresent()) {
-            found.get().check(config, data);
+        found.ifPresent(label -> label.check(config, data));
+        if (!data.exists(FILE)) {
+            for (ShardId shard : config.spec().allShards()) {
+                refuseForeignFiles(data, shard);
+            }
+        }
+        return found;
+    }
+
+    /** Gives a folder that no node has used to this one, also if a restore has filled it for another. */
+    public static void assignForRestore(NodeConfig config, Disk data) throws IOException {
+        if (read(data).filter(DiskLabel::isFromRestore).isEmpty()) {
+            if (isUsed(config, data)) {
+                throw new ConfigException(
+                        config.dataDir() + " has been used by a node; a restore needs an unused one");
+            }
+            requireOwn(config, data);
+        }
+        // Before the label, which would vouch for what an earlier restore has left.
+        for (ShardId shard : config.spec().allShards()) {
+            data.delete(shard + "/checkpoint");
+        }
+        new DiskLabel(config.spec().clusterId(), config.nodeId(), 0, true).write(data);
+    }
+
+    static DiskLabel readOrCreate(NodeConfig config, Disk data, long newDiskId) throws IOException {
+        Optional<DiskLabel> found = requireOwn(config, data);
+        if (found.isPresent() && !found.get().isFromRestore()) {
             return found.get();
         }
         // A disk that has lost only its label must not found a shard for the second time.
-        boolean used = data.exists(FILE);
-        if (!used) {
-            for (ShardId shard : config.spec().allShards()) {
-                refuseForeignFiles(data, shard);
-                used |= data.exists(shard + "/log");
-            }
-        }
-        DiskLabel fresh = new DiskLabel(config.spec().clusterId(), config.nodeId(), newDiskId, !used);
+        boolean blank = found.isPresent() || !isUsed(config, data);
+        DiskLabel fresh = new DiskLabel(config.spec().clusterId(), config.nodeId(), newDiskId, blank);
         fresh.write(data);
         return fresh;
+    }
+
+    private boolean isFromRestore() {
+        return diskId == 0;
+    }
+
+    private static boolean isUsed(NodeConfig config, Disk data) {
+        return data.exists(FILE) || config.spec().allShards().stream().anyMatch(shard -> data.exists(shard + "/log"));
     }
 
     /** A backup and an export have folders of the same names, in which a node would delete. */

@@ -1,5 +1,7 @@
 package clickledger.recount.audit;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.FileAttribute;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -30,6 +32,10 @@ import java.util.stream.Stream;
 public final class ExportFolder implements AutoCloseable {
     private static final String WORK = ".unfinished";
 
+    /** Its folders hold every advertiser's clicks. */
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
     private final Path folder;
     private final List<Path> neighbours;
     private final FileChannel lock;
@@ -46,7 +52,7 @@ public final class ExportFolder implements AutoCloseable {
         this.folder = folder;
         this.neighbours = neighbours;
         requireOwn(Hashing.of(seal));
-        Path work = Files.createDirectories(folder.resolve(WORK));
+        Path work = Files.createDirectories(folder.resolve(WORK), OWNER_ONLY);
         lock = FileChannel.open(work.resolve("lock"), CREATE, WRITE);
         if (!tryLock()) {
             lock.close();
@@ -152,7 +158,7 @@ public final class ExportFolder implements AutoCloseable {
         try (FileChannel channel = FileChannel.open(draft)) {
             channel.force(false);
         }
-        Files.createDirectories(path(name).toAbsolutePath().getParent());
+        Files.createDirectories(path(name).toAbsolutePath().getParent(), OWNER_ONLY);
         Files.move(draft, path(name), ATOMIC_MOVE);
         hashes.put(name, sha256);
     }

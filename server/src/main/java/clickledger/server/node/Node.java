@@ -1,9 +1,10 @@
 package clickledger.server.node;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.identity.DiskLabel;
+import clickledger.cluster.identity.DataFolder;
+import clickledger.cluster.config.FolderLock;
 
-import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.RaftHost;
@@ -29,7 +30,6 @@ import clickledger.server.http.NodeServices;
 import clickledger.server.recount.RecountService;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -79,13 +79,13 @@ public final class Node implements AutoCloseable {
     }
 
     private void startParts(NodeConfig config, Environment environment) throws IOException {
-        if (own(FileChannel.open(config.configDir().resolve("lock"), CREATE, WRITE))
-                        .tryLock()
-                == null) {
-            throw new ConfigException("another process runs the node of " + config.configDir());
-        }
+        own(FolderLock.take(
+                config.configDir().resolve("lock"), "another process runs the node of " + config.configDir()));
+        own(DataFolder.take(config, data -> {
+            DiskLabel.requireOwn(config, data);
+            FolderMigration.run(config, new LocalDisk(config.configDir()), data);
+        }));
         LocalMachine machine = own(new LocalMachine(config.dataDir(), config.configDir(), environment.wallClock()));
-        FolderMigration.run(config, machine.config(), machine.data());
         RosterCopy roster = new RosterCopy(config, machine);
         Directory directory = roster.directory();
 

@@ -1,5 +1,6 @@
 package clickledger.storage.disk;
 
+import java.nio.file.attribute.PosixFilePermission;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -28,6 +29,8 @@ public final class Durable {
 
     private static final FileAttribute<?> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
+    private static final Set<PosixFilePermission> OWNERS_FOLDER = PosixFilePermissions.fromString("rwx------");
 
     private Durable() {}
 
@@ -89,13 +92,19 @@ public final class Durable {
         syncDirectory(to.toAbsolutePath().resolveSibling(""));
     }
 
+    /** Only their owner can enter them, since they are for clicks, bills and keys. */
     public static void createDirectories(Path directory) throws IOException {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectories(parent);
-            Files.createDirectories(directory);
+            Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNERS_FOLDER));
             syncDirectory(parent);
         }
+    }
+
+    /** Takes all rights to a folder that exists from everyone but its owner. */
+    public static void keepToOwner(Path directory) throws IOException {
+        Files.setPosixFilePermissions(directory, OWNERS_FOLDER);
     }
 
     public static void syncDirectory(Path directory) throws IOException {
