@@ -101,7 +101,11 @@ class FolderOwnerTest {
                     .isOne();
         }
         eventually().until(() -> second.node(1).process().isEmpty());
-        assertThat(clickledger("restore --from", backups, "--config", second.node(1).configDir())
+        assertThat(clickledger(
+                                "restore --from",
+                                backups,
+                                "--config",
+                                second.node(1).configDir())
                         .err())
                 .contains("has been used by a node");
     }
@@ -111,7 +115,13 @@ class FolderOwnerTest {
     }
 
     private static LocalCluster restore(Path directory) throws IOException {
-        clickledger("restore --nodes 1 --set memory.heap=256m --from", backups, "--dir", directory, "--port", Ports.free())
+        clickledger(
+                        "restore --nodes 1 --set memory.heap=256m --from",
+                        backups,
+                        "--dir",
+                        directory,
+                        "--port",
+                        Ports.free())
                 .succeeded();
         return LocalCluster.open(directory);
     }

@@ -1,8 +1,7 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.config.FolderLock;
-
 import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.SmallFile;

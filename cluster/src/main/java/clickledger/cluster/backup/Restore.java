@@ -1,11 +1,11 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.identity.DataFolder;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.Seeding;
+import clickledger.cluster.identity.DataFolder;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.backup.GapKeeper;

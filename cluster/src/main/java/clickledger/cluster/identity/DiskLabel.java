@@ -62,8 +62,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
     public static void assignForRestore(NodeConfig config, Disk data) throws IOException {
         if (read(data).filter(DiskLabel::isFromRestore).isEmpty()) {
             if (isUsed(config, data)) {
-                throw new ConfigException(
-                        config.dataDir() + " has been used by a node; a restore needs an unused one");
+                throw new ConfigException(config.dataDir() + " has been used by a node; a restore needs an unused one");
             }
             requireOwn(config, data);
         }

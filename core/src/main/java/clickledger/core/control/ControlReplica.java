@@ -59,7 +59,10 @@ public final class ControlReplica implements Replica {
     }
 
     private ControlReplica(
-            ReplicaContext context, @Nullable Checkpoint checkpoint, Map<String, Concern.Factory<?>> more, long heapBytes) {
+            ReplicaContext context,
+            @Nullable Checkpoint checkpoint,
+            Map<String, Concern.Factory<?>> more,
+            long heapBytes) {
         this.context = context;
         Map<String, byte[]> saved = checkpoint == null ? Map.of() : load(checkpoint);
         ClusterClock clock = add("clock", saved, ClusterClock::new);

@@ -2,9 +2,9 @@ package clickledger.core.fraud;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.model.Attempt;
 import clickledger.core.explain.Search.Burst;
 import clickledger.core.io.Sha256;
+import clickledger.core.model.Attempt;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 

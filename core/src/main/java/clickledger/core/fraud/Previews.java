@@ -43,9 +43,9 @@ final class Previews {
                 logs.ends().thenCompose(ends -> sum(terms, logs, seat, ClickLogs.positions(ends)));
         running++;
         return touched.whenComplete((_, _) -> {
- running--;
- seat.leave();
- });
+            running--;
+            seat.leave();
+        });
     }
 
     private CompletableFuture<Touched> sum(RuleTerms terms, ClickLogs logs, BurstRoom.Seat seat, List<Long> end) {

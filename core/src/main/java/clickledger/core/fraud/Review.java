@@ -77,7 +77,8 @@ final class Review {
     }
 
     /** See {@link #canBegin}. The rule's voids must be stored. It fails while a shard's leader has not checked the period. */
-    static CompletableFuture<Review> begin(ClickLogs unchecked, BurstRoom.Seat seat, RuleTable.Stored stored, Asked asked) {
+    static CompletableFuture<Review> begin(
+            ClickLogs unchecked, BurstRoom.Seat seat, RuleTable.Stored stored, Asked asked) {
         ClickLogs logs = unchecked.afterCheckOf(asked.period());
         return logs.ends().thenCompose(ends -> new Review(logs, stored, asked, ends).findOffenders(seat));
     }

@@ -1,6 +1,5 @@
 package clickledger.core.fraud;
 
-import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.StoreVerdicts;
@@ -23,6 +22,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

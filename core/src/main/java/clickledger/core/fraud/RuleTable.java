@@ -1,7 +1,5 @@
 package clickledger.core.fraud;
 
-import java.util.HashSet;
-import java.util.Set;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.fraud.Rule.State;
@@ -19,8 +17,10 @@ import clickledger.core.replica.Request;
 import clickledger.core.time.ClusterClock;
 import clickledger.core.tokens.Token.Act;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;

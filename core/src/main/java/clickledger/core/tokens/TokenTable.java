@@ -72,11 +72,7 @@ public final class TokenTable implements Concern {
     @Override
     public @Nullable CompletableFuture<?> handle(Request<?> request) {
         return switch (request) {
-            case Create create ->
-                log(
-                        create.by(),
-                        act -> new Created(new Token(
-                                create.name(), create.role(), create.advertiserId(), create.sha256(), act, null)));
+            case Create create -> log(create.by(), act -> creation(create, act));
             case Revoke revoke -> log(revoke.by(), act -> revocation(revoke, act));
             case ListTokens list -> control.read(() -> list(list));
             case ReadChanges read ->
@@ -98,8 +94,26 @@ public final class TokenTable implements Concern {
                 });
     }
 
+    private Entry creation(Create request, Token.Act act) {
+        requireUnrevoked(request.by());
+        return new Created(
+                new Token(request.name(), request.role(), request.advertiserId(), request.sha256(), act, null));
+    }
+
+    /** The node that asks may have missed the revocation. One of {@code admin} may be that of a restored cluster's old token. */
+    private void requireUnrevoked(String by) {
+        Token author = byName.get(by);
+        if (author != null && author.revoked() != null && !by.equals(Token.ADMIN)) {
+            throw new Refusal(Refusal.Code.CONFLICT, "the token " + by + " has been revoked");
+        }
+    }
+
     /** Checked before logging too, since a node with the setting {@code admin.token} asks again and again. */
     private Entry revocation(Revoke request, Token.Act act) {
+        // A token may revoke itself, and the request may then be repeated.
+        if (!request.name().equals(request.by())) {
+            requireUnrevoked(request.by());
+        }
         if (isLastOperator(request.name(), request.adminSha256())) {
             throw lastOperator(request.name());
         }

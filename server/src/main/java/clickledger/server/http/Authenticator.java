@@ -12,6 +12,11 @@ public interface Authenticator {
     @Nullable
     Caller identify(String token);
 
+    /** The same, but it also takes the admin token on a node that has yet to learn whether that was revoked. */
+    default @Nullable Caller identifyToDiagnose(String token) {
+        return identify(token);
+    }
+
     /** For the audit log: the name of a token that {@link #identify} has refused, if it once was valid. */
     default @Nullable String revokedName(String token) {
         return null;

@@ -3,6 +3,8 @@ package clickledger.server.http;
 import clickledger.core.io.Cursors;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +19,16 @@ public final class Call {
     private final Exchange.Asked asked;
     private final Bytes body;
     private final NetworkLoop loop;
+    private final Runnable tokenCheck;
 
-    Call(Exchange exchange, Bytes body, NetworkLoop loop) {
+    /** @param tokenCheck throws a {@link Problem} once the caller's token no longer holds */
+    Call(Exchange exchange, Bytes body, NetworkLoop loop, Runnable tokenCheck) {
         asked = Objects.requireNonNull(exchange.asked);
         exchange.asked = null;
         this.exchange = exchange;
         this.body = body;
         this.loop = loop;
+        this.tokenCheck = tokenCheck;
     }
 
     /** Says in an audited route's log line what was asked. It must be checked text, and never a secret. */
@@ -35,9 +40,23 @@ public final class Call {
         return Objects.requireNonNull(exchange.caller, "an open route has no caller");
     }
 
-    /** Whether the client has gone, so that work of several steps should stop. For any thread. */
+    /** Whether the client has gone. For any thread. */
     boolean isAbandoned() {
         return exchange.isAbandoned();
+    }
+
+    void requireToken() {
+        tokenCheck.run();
+    }
+
+    /** Takes a read's next step, unless the client has gone or its token has been revoked. For any thread. */
+    <R> CompletableFuture<R> whileWanted(Supplier<CompletableFuture<R>> step) {
+        try {
+            requireToken();
+        } catch (Problem problem) {
+            return CompletableFuture.failedFuture(problem);
+        }
+        return isAbandoned() ? CompletableFuture.failedFuture(Problem.abandoned()) : step.get();
     }
 
     public @Nullable String header(CharSequence name) {

@@ -6,23 +6,22 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
-/** The shards as one client's read reaches them: in its token's turn, and only until the client has gone. */
+/** The shards as one client's read reaches them: in its token's turn, and only while it is wanted. */
 record CallersShards(Shards shards, Call call) implements Shards {
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-        return unlessAbandoned(() -> shards.callLeader(shard, inTurn(shard, request), timeoutMs));
+        return call.whileWanted(() -> shards.callLeader(shard, inTurn(shard, request), timeoutMs));
     }
 
     @Override
     public <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs) {
-        return unlessAbandoned(() -> shards.callReplica(node, shard, inTurn(shard, request), timeoutMs));
+        return call.whileWanted(() -> shards.callReplica(node, shard, inTurn(shard, request), timeoutMs));
     }
 
     @Override
     public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {
-        return unlessAbandoned(() -> shards.callNode(node, request, timeoutMs));
+        return call.whileWanted(() -> shards.callNode(node, request, timeoutMs));
     }
 
     @Override
@@ -35,9 +34,5 @@ record CallersShards(Shards shards, Call call) implements Shards {
         return shard.equals(ShardId.CONTROL)
                 ? request
                 : new Query<>(call.caller().name(), request);
-    }
-
-    private <R> CompletableFuture<R> unlessAbandoned(Supplier<CompletableFuture<R>> ask) {
-        return call.isAbandoned() ? CompletableFuture.failedFuture(Problem.abandoned()) : ask.get();
     }
 }

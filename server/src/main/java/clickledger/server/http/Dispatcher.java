@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides about a request from its head alone (route, token, role, room), and later runs its handler. */
+/**
+ * Decides about a request from its head alone (route, token, role, room), and later runs its handler. The token may be
+ * revoked in between, so it is checked again then.
+ */
 final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
     private static final String BEARER = "Bearer ";
@@ -128,7 +131,7 @@ final class Dispatcher {
         exchange.route = route;
         exchange.variables = match.variables();
         if (!route.isOpen()) {
-            exchange.caller = identify(exchange, head.headers().get(HttpHeaderNames.AUTHORIZATION));
+            exchange.caller = identify(exchange, route, head);
             authorize(exchange.caller, route, match.variables().get("advertiser"));
             QueryCheck.check(exchange.asked.uri(), route.parameters());
             exchange.lease.assignTo(exchange.caller);
@@ -144,12 +147,13 @@ final class Dispatcher {
                 route.takesBatches() ? loop.spareBody : null);
     }
 
-    private Caller identify(Exchange exchange, @Nullable String authorization) {
+    private Caller identify(Exchange exchange, Route route, HttpRequest head) {
+        String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new Problem(401, "unauthorized", "send a token in the header Authorization: Bearer TOKEN");
         }
         String token = authorization.substring(BEARER.length()).strip();
-        Caller caller = authenticator.identify(token);
+        Caller caller = route.diagnoses() ? authenticator.identifyToDiagnose(token) : authenticator.identify(token);
         if (caller == null) {
             String name = authenticator.revokedName(token);
             exchange.stranger = name == null ? "an unknown token" : "the revoked token " + name;
@@ -169,9 +173,11 @@ final class Dispatcher {
     }
 
     private CompletableFuture<Reply> handle(Exchange exchange, Bytes body, NetworkLoop loop) {
-        Call call = new Call(exchange, body, loop);
         Route route = Objects.requireNonNull(exchange.route);
+        HttpRequest head = Objects.requireNonNull(exchange.asked).head();
+        Call call = new Call(exchange, body, loop, route.isOpen() ? () -> {} : () -> identify(exchange, route, head));
         if (!route.method().equals(HttpMethod.GET)) {
+            call.requireToken();
             return route.handler().handle(call);
         }
         // Each open route has a share of its own, so that a flood of one leaves the readiness check alone.
@@ -180,15 +186,14 @@ final class Dispatcher {
         exchange.room = room;
         CompletableFuture<Done> reserved = room.reserve();
         if (reserved.isDone()) {
-            return reserved.thenCompose(_ -> route.handler().handle(call));
+            return reserved.thenCompose(
+                    _ -> call.whileWanted(() -> route.handler().handle(call)));
         }
         Future<?> timer = loop.schedule(room::giveUp, MAX_WAIT_FOR_ROOM_MS, TimeUnit.MILLISECONDS);
         return reserved.thenComposeAsync(
                 _ -> {
                     timer.cancel(false);
-                    return call.isAbandoned()
-                            ? CompletableFuture.failedFuture(Problem.abandoned())
-                            : route.handler().handle(call);
+                    return call.whileWanted(() -> route.handler().handle(call));
                 },
                 loop);
     }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roles who may call it; empty if it needs no token
  * @param audited whether each call is logged with its caller
+ * @param diagnoses whether it says why a cluster doesn't serve; see {@link Authenticator#identifyToDiagnose}
  * @param costly whether each call counts as a page of the largest size, so that a token runs few at once
  * @param admission refuses a write, by throwing a {@link Problem}, before its body is read; null on other routes
  */
@@ -32,6 +33,7 @@ public record Route(
         String summary,
         Set<Role> roles,
         boolean audited,
+        boolean diagnoses,
         boolean costly,
         List<Parameter> parameters,
         int maxBodyBytes,
@@ -92,6 +94,7 @@ public record Route(
         private final Set<Role> roles = EnumSet.of(Role.OPERATOR);
         private final List<Parameter> parameters = new ArrayList<>();
         private boolean audited;
+        private boolean diagnoses;
         private boolean costly;
         private int maxBodyBytes = SMALL_BODY_BYTES;
         private @Nullable Consumer<Caller> admission;
@@ -116,6 +119,11 @@ public record Route(
 
         public Builder audited() {
             audited = true;
+            return this;
+        }
+
+        public Builder diagnoses() {
+            diagnoses = true;
             return this;
         }
 
@@ -167,6 +175,7 @@ public record Route(
                     summary,
                     EnumSet.copyOf(roles),
                     audited,
+                    diagnoses,
                     costly,
                     List.copyOf(parameters),
                     maxBodyBytes,

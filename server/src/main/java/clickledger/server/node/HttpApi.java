@@ -82,6 +82,11 @@ public final class HttpApi implements AutoCloseable {
         return server.address();
     }
 
+    /** Whether it has heard of the tokens, and so takes requests. */
+    public boolean knowsTokens() {
+        return tokens.isLoaded();
+    }
+
     public List<Route> routes() {
         return routes;
     }

@@ -1,13 +1,12 @@
 package clickledger.server.node;
 
-import clickledger.cluster.machine.LocalDisk;
-import clickledger.cluster.identity.DiskLabel;
-import clickledger.cluster.identity.DataFolder;
 import clickledger.cluster.config.FolderLock;
-
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.RaftHost;
+import clickledger.cluster.identity.DataFolder;
+import clickledger.cluster.identity.DiskLabel;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.members.RosterCopy;

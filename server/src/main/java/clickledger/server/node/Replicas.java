@@ -34,9 +34,12 @@ public final class Replicas {
                         new ParquetArchive());
             case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(config.heapBytes()));
             case CONTROL ->
-                ControlReplica.factory(Map.of(
-                        RosterKeeper.NAME,
-                        (control, saved) -> new RosterKeeper(control, saved, Roster.founding(config.definition()))), config.heapBytes());
+                ControlReplica.factory(
+                        Map.of(
+                                RosterKeeper.NAME,
+                                (control, saved) ->
+                                        new RosterKeeper(control, saved, Roster.founding(config.definition()))),
+                        config.heapBytes());
         };
     }
 

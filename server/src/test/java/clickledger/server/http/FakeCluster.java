@@ -1,5 +1,7 @@
 package clickledger.server.http;
 
+import static org.awaitility.Awaitility.await;
+
 import clickledger.cluster.config.Member;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
@@ -32,6 +34,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -98,6 +101,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        await().pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(1)).until(api::knowsTokens);
     }
 
     public static Peers.NodeView node(int id, Peers.State state, boolean leading) {

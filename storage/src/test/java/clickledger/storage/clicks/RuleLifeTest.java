@@ -1,6 +1,5 @@
 package clickledger.storage.clicks;
 
-import java.util.ArrayList;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
 import clickledger.testkit.LoneControl;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +121,9 @@ class RuleLifeTest {
 
         answered.complete(null);
         control.loop().run(20_000);
-        assertThat(control.entries() - before).as("the mend, and each review's end").isEqualTo(1 + 10);
+        assertThat(control.entries() - before)
+                .as("the mend, and each review's end")
+                .isEqualTo(1 + 10);
     }
 
     @Test

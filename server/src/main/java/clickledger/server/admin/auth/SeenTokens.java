@@ -5,6 +5,7 @@ import clickledger.cluster.machine.SmallFile;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.Format;
 import java.io.IOException;
+import java.util.Optional;
 
 /**
  * How far a node has followed the token table, kept beside its configuration so that a restart undoes no revocation.
@@ -23,21 +24,18 @@ public record SeenTokens(long version, Admin admin) {
     private static final String FILE = "seen-tokens";
     private static final int FORMAT = 1;
 
-    /** A founder that has heard nothing yet. Its admin token must work, to find out why there is no quorum. */
-    private static final SeenTokens FOUNDER = new SeenTokens(Long.MAX_VALUE, Admin.VALID);
-
-    private static final SeenTokens UNKNOWN = new SeenTokens(Long.MAX_VALUE, Admin.UNKNOWN);
+    static final SeenTokens UNKNOWN = new SeenTokens(Long.MAX_VALUE, Admin.UNKNOWN);
 
     /** Makes a node honour no token until it has heard from the control shard's leader. It needs no free space. */
     public static void forget(Disk config) throws IOException {
         config.truncate(FILE);
     }
 
-    static SeenTokens read(Disk config) throws IOException {
+    static Optional<SeenTokens> read(Disk config) throws IOException {
         try {
-            return SmallFile.read(config, FILE, FORMAT, SeenTokens.class).orElse(FOUNDER);
+            return SmallFile.read(config, FILE, FORMAT, SeenTokens.class);
         } catch (DamagedFileException _) {
-            return UNKNOWN;
+            return Optional.of(UNKNOWN);
         }
     }
 

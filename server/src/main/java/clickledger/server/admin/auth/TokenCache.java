@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * This node's copy of the token table, so that no request waits for the control shard. The node that changes a token
  * tells the others at once, and each also asks every few seconds. The admin token comes from the configuration, and
- * so works without a quorum; the table holds only its revocation.
+ * so works without a quorum on a node that has ever seen the table, which holds only its revocation.
  */
 public final class TokenCache implements Authenticator, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TokenCache.class);
@@ -51,6 +52,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     private final Map<ByteBuffer, Caller> callers = new ConcurrentHashMap<>();
     private final Map<ByteBuffer, String> revokedNames = new ConcurrentHashMap<>();
     private final Worker worker;
+    private final boolean neverSeen;
     private final AtomicInteger replicaTurn = new AtomicInteger();
     private volatile long version;
     private volatile long confirmedMs;
@@ -94,7 +96,9 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         this.shards = shards;
         this.config = config;
         adminHash = ByteBuffer.wrap(config.adminTokenSha256().clone());
-        seen = SeenTokens.read(config.folder());
+        Optional<SeenTokens> saved = SeenTokens.read(config.folder());
+        neverSeen = saved.isEmpty();
+        seen = saved.orElse(SeenTokens.UNKNOWN);
         admin = seen.admin();
     }
 
@@ -152,6 +156,13 @@ public final class TokenCache implements Authenticator, AutoCloseable {
             throw cannotTell();
         }
         return caller;
+    }
+
+    /** A founder has no file yet, and must say why there is no quorum. A node that lost the file looks the same. */
+    @Override
+    public @Nullable Caller identifyToDiagnose(String token) {
+        boolean inDoubt = neverSeen && admin == Admin.UNKNOWN && !config.adminRevoked();
+        return inDoubt && adminHash.equals(ByteBuffer.wrap(Secrets.sha256(token))) ? ADMIN_CALLER : identify(token);
     }
 
     @Override

@@ -96,6 +96,7 @@ public final class ClusterRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/status", "Time, watermark, nodes and shards; answered without a quorum too")
+                        .diagnoses()
                         .allow(Role.values())
                         .json(Status.class, _ -> Survey.progress(node, seals).thenApply(this::status)),
                 Route.get("/health/ready", "Whether this node should be sent requests")

@@ -132,6 +132,7 @@ public record Health(
     public static Route route(NodeServices node, SealCache seals) {
         return Route.get(
                         "/v1/health", "Whether the cluster is accepting, replicated, fresh and sealing, and if not why")
+                .diagnoses()
                 .json(
                         Health.class,
                         _ -> Survey.take(node, seals)

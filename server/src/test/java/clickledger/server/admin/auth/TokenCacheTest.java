@@ -106,7 +106,6 @@ class TokenCacheTest {
 
     @Test
     void withoutAControlLeaderKnownTokensWorkAndUnknownOnesAreNotCalledWrong() throws IOException {
-        assertThat(cache.identify(FakeCluster.ADMIN).role()).isEqualTo(Role.OPERATOR);
         leaderHas(token(null));
         cache.refresh().join();
 
@@ -124,9 +123,23 @@ class TokenCacheTest {
         restartInAMinority(token(null));
 
         assertCannotTell(SECRET);
-        assertThat(cache.identify(FakeCluster.ADMIN).role()).isEqualTo(Role.OPERATOR);
+        assertThat(cache.identifyToDiagnose(FakeCluster.ADMIN).role()).isEqualTo(Role.OPERATOR);
         assertThat(cache.identify("nonsense")).isNull();
         assertCannotTell(Secrets.create());
+    }
+
+    @Test
+    void aNodeThatLostItsFileLetsTheRevokedAdminTokenOnlyDiagnoseAndOnlyUntilItHears() throws IOException {
+        leaderHas(revokedAdmin(FakeCluster.ADMIN));
+        cache.refresh().join();
+        Files.delete(configDir.resolve("seen-tokens"));
+
+        restartInAMinority();
+        assertCannotTell(FakeCluster.ADMIN);
+
+        leaderHas(revokedAdmin(FakeCluster.ADMIN));
+        cache.refresh().join();
+        assertThat(cache.identifyToDiagnose(FakeCluster.ADMIN)).isNull();
     }
 
     @Test

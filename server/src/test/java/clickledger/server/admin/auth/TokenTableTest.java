@@ -57,6 +57,19 @@ class TokenTableTest {
     }
 
     @Test
+    void aRevokedOperatorChangesNoTokenThoughItsNodeHasNotHeard() {
+        control.ask(OPS);
+        control.ask(new Create("edge", Role.INGEST, null, "edge's", "ops"));
+        Token revoked = control.ask(new Revoke("ops", "ops", ADMIN_SHA_256));
+
+        assertThatThrownBy(() -> control.ask(new Create("heir", Role.OPERATOR, null, "heir's", "ops")))
+                .hasMessage("the token ops has been revoked");
+        assertThatThrownBy(() -> control.ask(new Revoke("edge", "ops", ADMIN_SHA_256)))
+                .hasMessage("the token ops has been revoked");
+        assertThat(control.ask(new Revoke("ops", "ops", ADMIN_SHA_256))).isEqualTo(revoked);
+    }
+
+    @Test
     void onlyAReadThatMayBeStaleIsAnsweredWithoutAMajority() {
         control.ask(OPS);
         leading = new CompletableFuture<>();
