@@ -4,6 +4,7 @@ import clickledger.cluster.backup.BackupSource;
 import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.clicks.outbox.HoldBatches;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Futures;
@@ -76,6 +77,16 @@ final class SimulatedBackupSource implements BackupSource {
     @Override
     public long leaptMs() {
         return 0;
+    }
+
+    @Override
+    public long earliestNowMs() {
+        return schedule.world().wallClockMs();
+    }
+
+    @Override
+    public int formatVersion() {
+        return FormatVersion.newest();
     }
 
     @Override

@@ -114,6 +114,9 @@ class BackupAndRestoreTest {
                     .untilAsserted(() -> assertThat(read(api.as(financeToken))).isEqualTo(sealedAnswers));
 
             restored.setClock(end);
+            // This cluster's time is before the cut, but the old one's may have leapt.
+            assertThat(clickledger("gap --dir", directory).succeeded().out())
+                    .contains("such invoices for " + OPEN_DAY + ".", "issued for " + OPEN_DAY + " or later");
             long voidedByRules = assertRulesAgreeWithTheirVoids(api, Instant.parse(through));
             sendEverythingAgain(restored, Instant.parse(through));
             voidAClickOfTheSealedDay(restored);
@@ -127,7 +130,7 @@ class BackupAndRestoreTest {
                     .contains(through);
 
             assertThat(clickledger("gap --dir", directory).succeeded().out())
-                    .contains(oldClusterId, "--accept " + through, "such invoices for " + OPEN_DAY + ".");
+                    .contains(oldClusterId, "--accept " + through, "such invoices for " + OPEN_DAY + ", 2027-01-07.");
             assertThat(clickledger("gap --accept", end.plusSeconds(1), "--dir", directory)
                             .exitCode())
                     .isOne();
@@ -165,6 +168,9 @@ class BackupAndRestoreTest {
                             .err())
                     .contains("which no backup wrote");
             clickledger("verify", folder.resolve(OPEN_DAY)).succeeded();
+            assertThat(clickledger("restore --from", backups, "--dir", directory)
+                            .err())
+                    .contains("holds a cluster already");
             assertThat(logs(restored.local()))
                     .contains("GET /v1/archive/{shard}/{name} by admin answered 200: name attempts-click-0");
             assertThat(logs(LocalCluster.open(folder.resolve("old"))))
@@ -195,6 +201,8 @@ class BackupAndRestoreTest {
         clickledger(
                         "init --node a.example,b.example,c.example --snapshot 000001 --from-backup",
                         backups,
+                        "--set",
+                        "data.dir=" + out.resolve("data"),
                         "--out",
                         cluster)
                 .succeeded();
@@ -220,7 +228,7 @@ class BackupAndRestoreTest {
     }
 
     @Test
-    void aDamagedBackupIsRefusedByName(@TempDir Path out) throws IOException {
+    void aDamagedBackupIsRefusedByNameAndTheRestoreCanBeRepeated(@TempDir Path out) throws IOException {
         Path file;
         try (Stream<Path> files = Files.walk(backups)) {
             file = files.filter(each -> each.toString().contains("attempts-click-0-0000000000"))
@@ -239,6 +247,12 @@ class BackupAndRestoreTest {
         } finally {
             Files.write(file, sound);
         }
+        clickledger("restore --nodes 1 --from", backups, "--dir", out.resolve("new"))
+                .succeeded();
+        assertThat(LocalCluster.open(out.resolve("new")).nodes()).hasSize(1);
+        assertThat(clickledger("restore --from", backups, "--dir", folder.resolve("old"))
+                        .err())
+                .contains("holds a cluster already");
     }
 
     @Test

@@ -79,6 +79,33 @@ class ClockLeapTest {
         }
     }
 
+    @Test
+    void aBackupClaimsNoFutureWhileStampsStandThere() throws IOException {
+        try (EmbeddedCluster _ = start(true)) {
+            awaitAnswer(Instant.now(), "accepted");
+            for (Duration error : List.of(Duration.ofHours(2), Duration.ZERO)) {
+                shift = error;
+                eventually()
+                        .until(() -> run(
+                                                "clock",
+                                                "--confirm",
+                                                Instant.now().plus(error).toString())
+                                        .exitCode()
+                                == 0);
+                awaitAnswer(Instant.now().plus(error), "accepted");
+                Instant before = Instant.now();
+
+                JsonNode backup = clickledger(
+                                "backup --json --dir", folder.resolve("cluster"), "--out", folder.resolve("backups"))
+                        .succeeded()
+                        .lastLineAsJson();
+
+                assertThat(Instant.parse(backup.required("complete_through").asString()))
+                        .isBetween(before.minusSeconds(5), Instant.now());
+            }
+        }
+    }
+
     private EmbeddedCluster start(boolean asOnSeparateMachines) throws IOException {
         EmbeddedCluster cluster = new EmbeddedCluster(
                 folder.resolve("cluster"),

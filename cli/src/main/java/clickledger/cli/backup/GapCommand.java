@@ -50,9 +50,10 @@ public final class GapCommand implements Callable<Integer> {
                 "Invoices from %s on have the series %s, and supersede any of another series for the same period.",
                 gap.required("first_period").stringValue(),
                 gap.required("series").stringValue());
-        if (!superseded.isEmpty()) {
-            output.line("The old cluster may have issued such invoices for %s.", String.join(", ", superseded));
-        }
+        output.line("The old cluster may have issued such invoices for %s.", String.join(", ", superseded));
+        output.line(
+                "If its time had leapt ahead, it may have for later days too. Withdraw all that it issued for %s or later.",
+                gap.required("first_period").stringValue());
         String acceptedBy = gap.path("accepted_by").stringValue(null);
         if (acceptedBy == null) {
             output.line(

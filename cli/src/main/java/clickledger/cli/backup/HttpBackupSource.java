@@ -13,12 +13,14 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** The running cluster, through the backup routes. */
@@ -76,6 +78,20 @@ public record HttpBackupSource(ClickLedgerClient client) implements BackupSource
     @Override
     public long leaptMs() {
         return client.get("/v1/clock").required("leapt_ms").longValue();
+    }
+
+    @Override
+    public long earliestNowMs() {
+        JsonNode clock = client.get("/v1/clock");
+        return Stream.of(clock.path("now"), clock.required("wall_clock"))
+                .filter(JsonNode::isString)
+                .mapToLong(time -> Instant.parse(time.stringValue()).toEpochMilli())
+                .reduce(Instant.now().toEpochMilli(), Math::min);
+    }
+
+    @Override
+    public int formatVersion() {
+        return client.get("/v1/upgrade").path("format_version").asInt(0);
     }
 
     @Override

@@ -3,14 +3,19 @@ package clickledger.cli.backup;
 import clickledger.cli.api.Output;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
+import clickledger.cli.node.NewCluster;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.backup.Restore;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.identity.DiskLabel;
+import clickledger.cluster.machine.LocalDisk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +77,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private Restore createLocal(Path directory) throws IOException {
         Restore restore = Restore.of(new BackupFolder(from), snapshot, settings);
+        discardEarlierAttempt(directory);
         for (LocalNode node : LocalCluster.create(directory, port, new LocalCluster.Shape(nodes, null, settings))
                 .nodes()) {
             restore.define(NodeConfig.read(node.configDir()).definition()).write(node.configDir());
@@ -80,5 +86,24 @@ public final class RestoreCommand implements Callable<Integer> {
             restore.seed(NodeConfig.read(node.configDir()));
         }
         return restore;
+    }
+
+    /** A restored cluster that has never started holds nothing but a copy of a backup. */
+    private static void discardEarlierAttempt(Path directory) throws IOException {
+        List<LocalNode> nodes =
+                LocalCluster.exists(directory) ? LocalCluster.open(directory).nodes() : List.of();
+        if (nodes.isEmpty() || !nodes.stream().map(LocalNode::config).allMatch(RestoreCommand::isUnusedRestore)) {
+            return;
+        }
+        for (LocalNode node : nodes) {
+            new LocalDisk(directory).delete(node.directory().getFileName().toString());
+        }
+        Files.delete(directory.resolve(NewCluster.ADMIN_TOKEN_FILE));
+    }
+
+    private static boolean isUnusedRestore(NodeConfig config) {
+        return config.definition().origin() != null
+                && !Files.exists(config.configDir().resolve("lock"))
+                && !Files.exists(config.dataDir().resolve(DiskLabel.FILE));
     }
 }

@@ -27,6 +27,7 @@ public final class Backup {
     public record Result(String snapshot, String completeThrough, long copiedFiles, long copiedBytes) {}
 
     private static final int MAX_ROUNDS = 8;
+    private static final long MAX_UNNOTED_AHEAD_MS = 2000;
     private static final Duration HOLD = Duration.ofMinutes(2);
     private static final Duration CHECKPOINT_LIMIT = Duration.ofMinutes(2);
 
@@ -81,8 +82,11 @@ public final class Backup {
             Map<ShardId, Checkpoint> taken = new ConcurrentHashMap<>();
             Checkpoint controlBefore = takeCheckpoint(ShardId.CONTROL);
             Optional<String> problem;
+            long askedAtMs;
             try {
-                problem = takeAll(ShardId.Kind.LEDGER, taken).or(() -> takeAll(ShardId.Kind.CLICK, taken));
+                problem = takeAll(ShardId.Kind.LEDGER, taken);
+                askedAtMs = spec.manualClock() ? 0 : source.earliestNowMs();
+                problem = problem.or(() -> takeAll(ShardId.Kind.CLICK, taken));
             } finally {
                 source.hold(Duration.ZERO);
             }
@@ -91,10 +95,11 @@ public final class Backup {
                 Snapshot snapshot = new Snapshot(
                         spec,
                         spec.allShards().stream().map(taken::get).toList(),
-                        spec.manualClock() ? 0 : source.leaptMs());
+                        spec.manualClock() ? 0 : source.leaptMs(),
+                        0);
                 problem = snapshot.misfit();
                 if (problem.isEmpty()) {
-                    return snapshot;
+                    return askedAtMs != 0 && mayNoteTheTime(snapshot) ? snapshot.askedAt(askedAtMs) : snapshot;
                 }
             }
             if (round == MAX_ROUNDS) {
@@ -102,6 +107,11 @@ public final class Backup {
             }
             progress.accept("starting the last round again: " + problem.get());
         }
+    }
+
+    /** The release before can't read such a snapshot. Until an upgrade is finished, only a false claim is worse than that. */
+    private boolean mayNoteTheTime(Snapshot snapshot) {
+        return source.formatVersion() >= 2 || snapshot.stampMs() > source.earliestNowMs() + MAX_UNNOTED_AHEAD_MS;
     }
 
     /** Takes and copies new checkpoints of all shards of a kind, and says what went wrong. */

@@ -33,6 +33,12 @@ public interface BackupSource {
     /** The sum of all forward leaps of the cluster time. */
     long leaptMs();
 
+    /** The earliest of the cluster time, the nodes' wall clock and the caller's, since any of them may be ahead. */
+    long earliestNowMs();
+
+    /** The one that the cluster writes. */
+    int formatVersion();
+
     /** Whether the condition came true in time. */
     boolean await(Duration limit, BooleanSupplier condition);
 

@@ -145,7 +145,7 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
 
     @Override
     public void offered(AttemptRows attempts) {
-        services.peers().clock().offered(attempts);
+        services.peers().clock().offered(shard(), run.member.status().term(), attempts);
     }
 
     @Override

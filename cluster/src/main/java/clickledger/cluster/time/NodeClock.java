@@ -5,8 +5,12 @@ import clickledger.core.io.Format;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -38,7 +42,8 @@ public final class NodeClock {
 
     private final Surroundings around;
     private final PeerClocks peers = new PeerClocks();
-    private final RecentAttempts recent = new RecentAttempts();
+    private final Pull pull;
+    private final Map<ShardId, Long> ledTerms = new HashMap<>();
 
     // These two are read without the lock for each write.
     private volatile long offsetMs;
@@ -79,6 +84,7 @@ public final class NodeClock {
     public NodeClock(Surroundings around, @Nullable Saved saved) {
         this.around = around;
         this.saved = saved;
+        pull = new Pull(around.local());
         long elapsedMs = elapsedMs();
         majorityWallOffsetMs = around.wallMs().getAsLong() - elapsedMs;
         steadyWallOffsetMs = majorityWallOffsetMs;
@@ -111,8 +117,12 @@ public final class NodeClock {
         if (state != State.RUNNING) {
             return;
         }
-        if (wallsAgree && window.isOpen() && elapsedMs - steadySinceMs >= STEADY_MS) {
-            recent.reachedByATenth(elapsedMs).ifPresent(timeMs -> pull(timeMs, elapsedMs));
+        if (majorityWallOffsetMs - offsetMs <= TOLERANCE_MS && !around.local()) {
+            pull.clear();
+        }
+        pull.review(offsetMs, elapsedMs);
+        if (around.local() || (window.isOpen() && elapsedMs - steadySinceMs >= STEADY_MS)) {
+            followPull(elapsedMs);
         }
         long timeMs = elapsedMs + offsetMs;
         if (saved == null
@@ -145,11 +155,11 @@ public final class NodeClock {
         return lagMs > TOLERANCE_MS ? lagMs : 0;
     }
 
-    /** Notes attempts that a leader was offered. It reads them only while they could pull. */
-    public void offered(AttemptRows attempts) {
+    /** Notes attempts that a shard's leader was offered in that term. It reads them only while they could pull. */
+    public void offered(ShardId shard, long term, AttemptRows attempts) {
         PullWindow seen = window;
         if (seen.awaitsFirstAttempt() || ((seen.isOpen() || around.local()) && lagMs() > 0)) {
-            note(attempts);
+            note(shard, term, attempts);
         }
     }
 
@@ -180,29 +190,30 @@ public final class NodeClock {
         offsetMs = majorityWallOffsetMs;
         confirmations++;
         window = PullWindow.CLOSED;
+        pull.clear();
         tick();
         return status();
     }
 
-    private synchronized void note(AttemptRows attempts) {
+    private synchronized void note(ShardId shard, long term, AttemptRows attempts) {
         long elapsedMs = elapsedMs();
         window = window.afterAttempt();
-        long latestMs = elapsedMs + majorityWallOffsetMs + ClickRules.MAX_AHEAD_MS;
-        while (attempts.next()) {
-            if (attempts.eventTimeMs() > latestMs) {
-                continue;
-            }
-            if (!around.local()) {
-                recent.add(attempts.eventTimeMs(), elapsedMs);
-            } else if (state == State.RUNNING && wallsAgree) {
-                pull(attempts.eventTimeMs(), elapsedMs);
-            }
+        if (state != State.RUNNING) {
+            return;
+        }
+        // A new leader takes the retries that have piled up for new clicks, so it must watch them for a while.
+        if (!Objects.equals(ledTerms.put(shard, term), term)) {
+            pull.clear();
+        }
+        pull.note(attempts, elapsedMs + majorityWallOffsetMs + ClickRules.MAX_AHEAD_MS, offsetMs, elapsedMs);
+        if (around.local()) {
+            followPull(elapsedMs);
         }
     }
 
-    private void pull(long toMs, long elapsedMs) {
-        long toOffsetMs = Math.min(toMs - elapsedMs, majorityWallOffsetMs);
-        if (toOffsetMs > offsetMs) {
+    private void followPull(long elapsedMs) {
+        if (wallsAgree) {
+            long toOffsetMs = pull.step(offsetMs, majorityWallOffsetMs, elapsedMs);
             leaptMs += toOffsetMs - offsetMs;
             offsetMs = toOffsetMs;
         }
@@ -235,14 +246,17 @@ public final class NodeClock {
         if (Math.abs(majorityWallOffsetMs - steadyWallOffsetMs) > TOLERANCE_MS) {
             steadyWallOffsetMs = majorityWallOffsetMs;
             steadySinceMs = elapsedMs;
-            recent.clear();
+            pull.clear();
         }
     }
 
     private void slew(long elapsedMs) {
         long mostMs = (elapsedMs - slewedAtMs) / SLEW_EVERY_MS;
         slewedAtMs += mostMs * SLEW_EVERY_MS;
-        window = window.after(mostMs * SLEW_EVERY_MS);
+        // While clicks at the machines' time get retry, the outage is not over.
+        if (majorityWallOffsetMs - offsetMs <= ClickRules.MAX_AHEAD_MS) {
+            window = window.after(mostMs * SLEW_EVERY_MS);
+        }
         steadyWallOffsetMs += Math.clamp(majorityWallOffsetMs - steadyWallOffsetMs, -mostMs, mostMs);
         // A node that hears no majority would follow its own wall clock, and later lead the others astray.
         if (state == State.RUNNING && wallsAgree) {
@@ -254,9 +268,9 @@ public final class NodeClock {
     private void start(List<ClockReading> heard, long elapsedMs) {
         for (ClockReading peer : heard) {
             boolean missedSomeTime = state == State.STOPPED
-                    && peer.confirmations() <= confirmations
+                    && peer.confirmations() == confirmations
                     && peer.timeMs() < elapsedMs + offsetMs - TOLERANCE_MS;
-            if (peer.state() == State.RUNNING && !missedSomeTime) {
+            if (peer.state() == State.RUNNING && peer.confirmations() >= confirmations && !missedSomeTime) {
                 adopt(peer, elapsedMs);
                 return;
             }
@@ -271,16 +285,20 @@ public final class NodeClock {
                 .filter(node -> node.state() != State.UNSET && node.confirmations() == confirmations)
                 .toList();
         if (!stopped.isEmpty()) {
-            resume(stopped, elapsedMs);
+            resume(stopped, heard, elapsedMs);
         } else if (heard.size() > members / 2) {
             offsetMs = majorityWallOffsetMs;
             state = State.RUNNING;
         }
     }
 
-    private void resume(List<ClockReading> stopped, long elapsedMs) {
-        long stoodMs = agreedTimeMs(stopped, elapsedMs);
+    private void resume(List<ClockReading> stopped, List<ClockReading> heard, long elapsedMs) {
         long wallMs = elapsedMs + majorityWallOffsetMs;
+        // A node that missed a confirmation is overruled, but still shows that time has passed since.
+        long stoodMs = heard.stream()
+                .filter(node -> node.state() == State.RUNNING)
+                .mapToLong(node -> Math.min(node.timeMs(), wallMs))
+                .reduce(agreedTimeMs(stopped, elapsedMs), Math::max);
         long timeMs = wallMs - stoodMs <= SHORT_STOP_MS + SAVE_EVERY_MS ? Math.max(stoodMs, wallMs) : stoodMs;
         offsetMs = timeMs - elapsedMs;
         stopped.forEach(node -> leaptMs = Math.max(leaptMs, node.leaptMs()));

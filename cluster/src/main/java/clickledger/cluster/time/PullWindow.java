@@ -1,7 +1,8 @@
 package clickledger.cluster.time;
 
 /**
- * The time after a full stop in which traffic may pull the cluster time forward: a day from the first attempt.
+ * The time after a full stop in which traffic may pull the cluster time forward: a day from the first attempt,
+ * not counting the time in which it lags by over 5 minutes.
  *
  * @param openedMs the cluster time at the start, which tells one stop from the next
  */

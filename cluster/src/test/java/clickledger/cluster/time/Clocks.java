@@ -3,8 +3,11 @@ package clickledger.cluster.time;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
+import clickledger.core.replica.ShardId;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
@@ -34,6 +37,7 @@ final class Clocks {
         final int id;
         long wallErrorMs;
         long monotonicErrorMs;
+        long term;
         boolean cutOff;
         NodeClock clock;
         NodeClock.Saved saved;
@@ -71,9 +75,13 @@ final class Clocks {
 
         /** Answers as a click shard's leader would. */
         List<Answer> offer(long... eventTimesMs) {
-            clock.offered(new AttemptRows(AttemptRows.pack(Arrays.stream(eventTimesMs)
-                    .mapToObj(timeMs -> new Attempt("c", 1, 1, timeMs, 1, null))
-                    .toList())));
+            // Equal times are different clicks within a request, and the same click in the next.
+            Map<Long, Integer> seen = new HashMap<>();
+            List<Attempt> attempts = Arrays.stream(eventTimesMs)
+                    .mapToObj(timeMs ->
+                            new Attempt("click-" + seen.merge(timeMs, 1, Integer::sum), 1, 1, timeMs, 1, null))
+                    .toList();
+            clock.offered(ShardId.click(id), term, new AttemptRows(AttemptRows.pack(attempts)));
             OptionalLong nowMs = nowMs();
             return Arrays.stream(eventTimesMs)
                     .mapToObj(timeMs -> nowMs.isEmpty() ? Answer.RETRY : answer(timeMs - nowMs.getAsLong()))

@@ -230,6 +230,28 @@ class NodeClockTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {SECOND, HOUR})
+    void aNodeThatMissedAConfirmationDoesNotUndoIt(long stopMs) {
+        clocks.setAllWallErrors(3 * HOUR);
+        clocks.run(SECOND);
+        clocks.box(1).clock.confirm(clocks.trueMs + 3 * HOUR);
+        clocks.setAllWallErrors(0);
+        clocks.run(SECOND);
+        clocks.box(3).cutOff = true;
+        clocks.box(1).clock.confirm(clocks.trueMs);
+        clocks.run(SECOND);
+
+        clocks.box(1).stop();
+        clocks.box(2).stop();
+        clocks.run(stopMs);
+        clocks.box(3).cutOff = false;
+        clocks.box(1).start();
+        clocks.box(2).start();
+        clocks.run(3 * SECOND);
+        assertOffBy(0);
+    }
+
     private long slewedAtMostMs(long sinceMs) {
         return SECOND + (clocks.trueMs - sinceMs) / 1000;
     }

@@ -8,14 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.time.Clocks.Answer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How traffic ends the lag after a full stop, and how it doesn't. No operator acts in any of these. */
 class PullTest {
@@ -74,7 +79,7 @@ class PullTest {
         run(14 * MINUTE, Senders.BUSY);
         assertThat(farthestAheadMs).isLessThanOrEqualTo(0);
 
-        run(2 * MINUTE, Senders.BUSY);
+        run(6 * MINUTE, Senders.BUSY);
         assertThat(farthestAheadMs).isBetween(3 * DAY - 5 * MINUTE, 3 * DAY);
         assertThat(clocks.box(3).clock.status().leaptMs()).isBetween(3 * DAY - 5 * MINUTE, 3 * DAY + 2 * MINUTE);
     }
@@ -130,6 +135,98 @@ class PullTest {
                 }
             }
         }
+    }
+
+    /** A new leader is offered all the retries at once, and has seen none of them before. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100, 2000})
+    void wronglyDatedClicksDoNotPullHoweverOftenTheyAreRetried(int rightClicksInTwentySeconds) {
+        restartWithClocksThreeDaysAhead();
+        List<Long> retried = new ArrayList<>();
+        for (int turn = 0; turn < 270; turn++) {
+            if (turn % Math.ceilDiv(100, rightClicksInTwentySeconds) == 0) {
+                retried.add(clocks.trueMs + 2 * DAY);
+            }
+            clocks.box(1).term = turn / 100;
+            clocks.run(20 * SECOND, () -> clocks.box(1).offer(times(retried.size(), i -> retried.get((int) i))));
+            clocks.box(1).offer(times(rightClicksInTwentySeconds, _ -> clocks.trueMs));
+        }
+        assertThat(clocks.errorsMs()).allMatch(ms -> Math.abs(ms) <= MINUTE);
+    }
+
+    @Test
+    void aNodeThatLedForAMomentDoesNotPullByWhatItSawThen() {
+        restartWithClocksThreeDaysAhead();
+        long[] retried = times(60, i -> clocks.trueMs + 2 * DAY + i);
+        clocks.box(1).offer(retried);
+        clocks.run(20 * MINUTE);
+        clocks.box(1).term++;
+        clocks.run(10 * SECOND, () -> clocks.box(1).offer(retried));
+        assertThat(clocks.errorsMs()).allMatch(ms -> Math.abs(ms) <= MINUTE);
+    }
+
+    /** As {@code import} sends it. The oldest clicks go to another leader than the newest. */
+    @ParameterizedTest
+    @CsvSource({"false, 50, 30000", "false, 5, 5000", "true, 3, 20000"})
+    void aBacklogOfDaysThatIsAllInFlightLosesNothing(boolean local, long retrySeconds, int clicks) {
+        clocks = Clocks.running(3, local);
+        long stoppedMs = clocks.trueMs;
+        clocks.outage(3 * DAY);
+        clocks.run(2 * SECOND);
+        long[] older = times(clicks, i -> stoppedMs + i * DAY / clicks);
+        long[] newer = times(clicks, i -> stoppedMs + DAY + i * 2 * DAY / clicks);
+        for (long endMs = clocks.trueMs + HOUR; clocks.trueMs < endMs; ) {
+            newer = offerAndKeepRetries(2, newer);
+            clocks.run(SECOND);
+            older = offerAndKeepRetries(1, older);
+            clocks.run((retrySeconds - 1) * SECOND);
+        }
+        assertThat(rejected).isZero();
+        assertThat(older).isEmpty();
+        assertThat(newer).isEmpty();
+    }
+
+    @Test
+    void liveClicksDoNotPullPastASenderThatIsStillWorkingThroughItsBacklog() {
+        long[] nextMs = {clocks.trueMs};
+        clocks.outage(3 * DAY);
+        clocks.run(2 * HOUR, () -> {
+            // Some dates are anywhere in the past. They must not hold the time back for good.
+            clocks.box(1)
+                    .offer(times(300, i -> i > 0 ? clocks.trueMs : clocks.trueMs - clocks.trueMs * 7919 % (4 * DAY)));
+            if (offerAndKeepRetries(1, times(30, i -> Math.min(nextMs[0] + i, clocks.trueMs))).length == 0) {
+                nextMs[0] += 30 * SECOND;
+            }
+        });
+        assertThat(rejected).isZero();
+        assertIsRightAgain();
+    }
+
+    @Test
+    void pullingGoesOnWhileALagIsLeft() {
+        clocks.outage(10 * HOUR);
+        clocks.roundMs = ROUND_MS;
+        clocks.run(MINUTE);
+        clocks.box(1).offer(clocks.trueMs - 11 * HOUR);
+        clocks.run(2 * DAY);
+
+        run(20 * MINUTE, Senders.BUSY);
+        assertIsRightAgain();
+    }
+
+    private void restartWithClocksThreeDaysAhead() {
+        clocks.setAllWallErrors(3 * DAY);
+        clocks.outage(SECOND);
+        clocks.run(2 * SECOND);
+    }
+
+    private long[] offerAndKeepRetries(int node, long[] timesMs) {
+        List<Answer> answers = clocks.box(node).offer(timesMs);
+        rejected += Collections.frequency(answers, Answer.REJECTED);
+        return IntStream.range(0, timesMs.length)
+                .filter(i -> answers.get(i) == Answer.RETRY)
+                .mapToLong(i -> timesMs[i])
+                .toArray();
     }
 
     private void check(

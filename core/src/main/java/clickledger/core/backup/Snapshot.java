@@ -18,19 +18,30 @@ import java.util.Optional;
  *
  * @param checkpoints in the order of {@link ClusterSpec#allShards}
  * @param leaptMs the sum of all forward leaps of the cluster time, once the checkpoints had been taken
+ * @param askedAtMs the earliest time on any clock when the click shards were asked for theirs; 0 if it was not noted
  */
 @Format("backup.snapshot")
 public record Snapshot(
         ClusterSpec spec,
         List<Checkpoint> checkpoints,
-        @Since(1) long leaptMs) {
+        @Since(1) long leaptMs,
+        @Since(2) long askedAtMs) {
     public Checkpoint of(ShardId shard) {
         return checkpoints.get(spec.allShards().indexOf(shard));
     }
 
     /** Every attempt, verdict, rule, token and seal from before this time is in the snapshot. Some later ones may be. */
     public long completeThroughMs() {
+        return askedAtMs == 0 ? stampMs() : Math.min(stampMs(), askedAtMs);
+    }
+
+    /** The stamp that all click shards had reached. It lies in the future if the cluster time has been there. */
+    public long stampMs() {
         return clicks().stream().mapToLong(ClickProgress::stampMs).min().orElseThrow();
+    }
+
+    public Snapshot askedAt(long timeMs) {
+        return new Snapshot(spec, checkpoints, leaptMs, timeMs);
     }
 
     /** Says why the checkpoints don't fit: each ledger shard must stand where each click shard can go on from. */

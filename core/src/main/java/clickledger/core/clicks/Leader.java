@@ -5,13 +5,17 @@ import static java.util.Objects.requireNonNull;
 import clickledger.core.clicks.archive.Archive;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.Outbox;
+import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.clicks.verdicts.Rejudging;
 import clickledger.core.mending.StoreHistories;
+import clickledger.core.model.ClickRules;
+import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
     /** The field names and numbers of an encoded verdict. */
     private static final int VERDICT_OVERHEAD_BYTES = 96;
+
+    /** Stamps may stand this far ahead of the cluster time when the cluster is new. */
+    private static final long CREATED_AHEAD_MS = 30_000;
 
     private final ReplicaContext context;
     private final ClickMachine machine;
@@ -176,6 +183,11 @@ final class Leader {
         if (backlog.isFull()) {
             return "has too many writes waiting";
         }
+        if (isNotYetCreated()) {
+            return "begins at " + Instant.ofEpochMilli(context.spec().createdAtMs())
+                    + ", the time of the machine that ran init, which is ahead of the nodes' clocks;"
+                    + " set the wrong clock right, and create the cluster anew or wait for that time";
+        }
         if (context.diskLow()) {
             return "is keeping the rest of its disk for sealing";
         }
@@ -183,6 +195,14 @@ final class Leader {
             return "holds all the batches that it may for a ledger shard that is away";
         }
         return archive.backlogged() ? "is waiting for its archive to catch up" : null;
+    }
+
+    /** No stamp is before the time of creation, and that is one machine's word. */
+    private boolean isNotYetCreated() {
+        ClusterSpec spec = context.spec();
+        return machine.stampMs() == spec.createdAtMs()
+                && !spec.manualClock()
+                && context.trustedNowMs().orElse(Long.MAX_VALUE) < spec.createdAtMs() - CREATED_AHEAD_MS;
     }
 
     private void lookUp(StoreVerdicts request, int bytes, CompletableFuture<Stored> answer) {
@@ -198,6 +218,7 @@ final class Leader {
                                     throw new Refusal(Refusal.Code.UNAVAILABLE, why);
                                 })
                                 .thenCompose(found -> {
+                                    requireNoBlindWait(request, found);
                                     VerdictScreen screen = new VerdictScreen(request, found, machine.verdictOutlook());
                                     CompletableFuture<Stored> stored = new CompletableFuture<>();
                                     enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
@@ -210,6 +231,26 @@ final class Leader {
                                 answer.completeExceptionally(Refusal.of(failure));
                             }
                         });
+    }
+
+    /** A void with no time may be of a click that is refused as early, and its wait would end when the cluster time leaps. */
+    private void requireNoBlindWait(StoreVerdicts request, VoidLookups.Result found) {
+        if (context.spec().manualClock() || context.clockLagMs() <= ClickRules.MAX_AHEAD_MS) {
+            return;
+        }
+        for (int place = 0; place < request.verdicts().size(); place++) {
+            Verdict verdict = request.verdicts().get(place);
+            if (verdict.action() == Verdict.Action.VOID
+                    && verdict.eventTimeMs() == null
+                    && Candidate.named(
+                                    verdict, found.stampMs(), found.candidates().get(place))
+                            .isEmpty()) {
+                throw new Refusal(
+                        Refusal.Code.UNAVAILABLE,
+                        "a void has no event_time and no known click, and the cluster time is behind the machines' clocks;"
+                                + " send it again, and have an operator run: clickledger clock");
+            }
+        }
     }
 
     private void enqueue(Pending pending) {

@@ -41,7 +41,8 @@ public final class BackupRoutes {
 
     /**
      * @param series of the invoices that this cluster issues, from {@code firstPeriod} on
-     * @param supersededPeriods those of them that the old cluster may have invoiced too
+     * @param supersededPeriods those of them that the old cluster may have invoiced too. Nobody knows how far its time had
+     *     leapt, so these are all that had begun when it stopped, and it may have invoiced later ones
      */
     record GapView(
             String oldClusterId,
@@ -152,7 +153,12 @@ public final class BackupRoutes {
                                 LocalDate.ofEpochDay(first.period()),
                                 IntStream.range(
                                                 first.period(),
-                                                node.spec().calendar().firstUncutPeriod(stoppedByMs))
+                                                Math.max(
+                                                                first.period(),
+                                                                node.spec()
+                                                                        .calendar()
+                                                                        .periodOf(stoppedByMs))
+                                                        + 1)
                                         .mapToObj(LocalDate::ofEpochDay)
                                         .toList()));
     }
