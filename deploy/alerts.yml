@@ -158,7 +158,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has damaged files that no replica in reach can repair."
+          summary: "{{ $labels.instance }} has missing or damaged files that no other replica has given yet."
           runbook: docs/runbooks.md#filedamaged
 
       - alert: ClusterTimeApart

@@ -326,6 +326,26 @@ class ArchiveProtocolTest {
         assertThat(late.disk().has(file)).isTrue();
     }
 
+    @Test
+    void aReplicaThatHasStoppedWaitingForACarriedFileNamesItAndGetsItLater() {
+        Member writer = world.group(SHARD).on(leader().id() % 3 + 1);
+        Member late = world.group(SHARD).on(writer.node().id() % 3 + 1);
+        FileRef file = carriedBy(writer);
+        cannotFetch.add(late.node().id());
+        inspector.ask(SHARD, keep(file, writer));
+        late.node().expectDiskErrors();
+        late.node().crash();
+        late.node().start();
+
+        assertThat(scheduler.runUntil(late::serving, 700_000)).isTrue();
+        assertThat(late.node().report().damagedFiles()).containsExactly(SHARD + "/" + file.name());
+
+        cannotFetch.clear();
+        assertThat(scheduler.runUntil(() -> DiskFaults.isHealthy(late.node()), 20_000))
+                .isTrue();
+        assertThat(late.disk().has(file)).isTrue();
+    }
+
     private static boolean names(Member member, FileRef file) {
         Checkpoint checkpoint = member.disk().checkpoint();
         return checkpoint != null && checkpoint.files().contains(file);

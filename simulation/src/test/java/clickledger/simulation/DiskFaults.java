@@ -4,8 +4,13 @@ import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
+import clickledger.core.io.CheckpointPart;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
@@ -20,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What happens to disks. A node whose disk has been harmed is unsound until it serves again with nothing damaged, and no more
@@ -64,6 +70,7 @@ final class DiskFaults {
                 this::putBackOldMachine,
                 this::mountLate,
                 this::mountAllLate,
+                this::changeColdDisk,
                 this::flipBit,
                 this::failReads,
                 this::failReadsInPlace,
@@ -197,6 +204,54 @@ final class DiskFaults {
             node.mount(volume, node.configDisk());
             node.start();
         });
+    }
+
+    /** Whether the status would have nothing to say of its replicas. */
+    static boolean isHealthy(Node node) {
+        return node.ready()
+                && node.report().damagedFiles().isEmpty()
+                && !node.report().checksFiles();
+    }
+
+    /** It gets an empty one, or a part of the old one's files. As an operator does, the next fault waits only for the status. */
+    private void changeColdDisk(Node node) {
+        List<Member> replicas =
+                world.groups().stream().map(group -> group.on(node.id())).toList();
+        if (!mayHarm(node)
+                || !replicas.stream().map(Member::disk).allMatch(disk -> disk.checkpoint() == null || disk.isWhole())) {
+            return;
+        }
+        node.trace("gets another cold disk");
+        node.crash();
+        node.expectDamagedFiles();
+        double share = scheduler.chance(0.5) ? 1 : 0.2;
+        replicas.stream()
+                .flatMap(DiskFaults::coldFiles)
+                .filter(_ -> scheduler.chance(share))
+                .forEach(node.dataDisk()::takeTargetAway);
+        unsound.put(node, () -> {
+            boolean healthy = isHealthy(node);
+            scheduler.check(
+                    !healthy
+                            || replicas.stream()
+                                    .filter(Member::serving)
+                                    .flatMap(DiskFaults::coldFiles)
+                                    .allMatch(path -> node.dataDisk().sizeBytes(path) >= 0),
+                    Invariant.HEALTHY_IS_WHOLE,
+                    () -> "node " + node.id() + " seems healthy without its cold files");
+            return healthy;
+        });
+        soon.accept(node::start);
+    }
+
+    private static Stream<String> coldFiles(Member replica) {
+        return replica.disk()
+                .checkpointedFiles()
+                .map(FileRef::name)
+                .filter(name -> replica.shard().kind() == ShardId.Kind.LEDGER
+                        ? !name.endsWith(CheckpointPart.SUFFIX)
+                        : name.endsWith(FileStore.ARCHIVE_SUFFIX))
+                .map(name -> replica.shard() + "/files/" + name);
     }
 
     private void flipBit(Node node) {

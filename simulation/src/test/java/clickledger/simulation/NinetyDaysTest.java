@@ -52,7 +52,7 @@ class NinetyDaysTest {
         assertThat(disk.files().list())
                 .filteredOn(name -> name.contains("_carried-"))
                 .hasSize(DAYS);
-        assertAStartLeavesOldDaysToTheScrubber(
+        assertAStartDoesNotWaitForEveryOldDay(
                 world.group(ShardId.click(0)).members().getFirst(), world);
         assertThat(schedule.audit(schedule.sealAll()).seals()).isGreaterThan(DAYS);
         assertThat(world.group(ShardId.click(0))
@@ -65,18 +65,18 @@ class NinetyDaysTest {
                 .containsExactly("1 damaged_file");
     }
 
-    private static void assertAStartLeavesOldDaysToTheScrubber(Member member, World world) {
-        String oldest = member.shard() + "/files/"
-                + member.disk().files().listWorkingFiles("manifest-").getFirst();
+    private static void assertAStartDoesNotWaitForEveryOldDay(Member member, World world) {
+        String unsampled = member.shard() + "/files/"
+                + member.disk().files().listWorkingFiles("manifest-").get(1);
         SimulatedDisk disk = member.node().dataDisk();
-        byte[] sound = disk.peek(oldest).clone();
+        byte[] sound = disk.peek(unsampled).clone();
         member.node().crash();
         member.node().expectDamagedFiles();
-        disk.flipBit(oldest);
+        disk.flipBit(unsampled);
         member.node().start();
         assertThat(world.scheduler().runUntil(member::serving, 60_000)).isTrue();
-        assertThat(disk.peek(oldest)).isNotEqualTo(sound);
-        assertThat(world.scheduler().runUntil(() -> Arrays.equals(disk.peek(oldest), sound), 120_000))
+        assertThat(disk.peek(unsampled)).isNotEqualTo(sound);
+        assertThat(world.scheduler().runUntil(() -> Arrays.equals(disk.peek(unsampled), sound), 120_000))
                 .isTrue();
     }
 }

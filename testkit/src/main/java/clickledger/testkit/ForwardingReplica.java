@@ -1,6 +1,7 @@
 package clickledger.testkit;
 
 import clickledger.core.replica.Replica;
+import java.util.List;
 
 /** A real replica behind a test's own handling of requests. */
 public abstract class ForwardingReplica implements Replica {
@@ -18,6 +19,11 @@ public abstract class ForwardingReplica implements Replica {
     @Override
     public boolean awaitsFiles() {
         return real.awaitsFiles();
+    }
+
+    @Override
+    public List<String> overdueFiles() {
+        return real.overdueFiles();
     }
 
     @Override

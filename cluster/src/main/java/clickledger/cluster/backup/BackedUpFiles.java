@@ -11,6 +11,7 @@ import clickledger.core.replica.ShardId;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -55,7 +56,7 @@ record BackedUpFiles(Disk disk, ShardId shard) {
                 read(file, OutputStream.nullOutputStream());
             }
             return disk.sizeBytes(path(file)) == file.sizeBytes();
-        } catch (IOException | DamagedFileException _) {
+        } catch (IOException | UncheckedIOException | DamagedFileException _) {
             return false;
         }
     }

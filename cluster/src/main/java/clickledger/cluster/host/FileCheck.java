@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 
 /** Reads a replica's files through, a piece at a time, and compares them with their checksums. It runs on the node's loop. */
 record FileCheck(NodeLoop loop, ShardFolder folder, Pacer.Pace pace) {
-    private static final int PIECE_BYTES = 4 << 20;
+    static final int PIECE_BYTES = 4 << 20;
 
     /** What a read counts for at least, so that many small files are paced too. */
     static final int SMALLEST_READ_BYTES = 64 << 10;

@@ -1,6 +1,8 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
@@ -14,20 +16,33 @@ import clickledger.core.replica.ShardId;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** Copies files and checkpoints from a shard's other replicas. It runs on the node's loop. */
 record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.Pace pace) {
     private static final long TIMEOUT_MS = 5000;
+    private static final long ASK_AGAIN_MS = 100;
     private static final int CHUNKS_IN_FLIGHT = 6;
 
     /** A checkpoint, and the node that has its files. */
     record Offer(int node, StoredCheckpoint checkpoint) {}
+
+    /** @param lacking the nodes that said that they have no sound copy. Those that didn't answer may have one. */
+    record Search(boolean copied, Set<Integer> lacking) {
+        Search andLacking(int node) {
+            return new Search(
+                    copied, Stream.concat(lacking.stream(), Stream.of(node)).collect(Collectors.toSet()));
+        }
+    }
 
     /** The file appears only if it arrives whole and right. If the source is at fault, this fails with a {@link Refusal}. */
     CompletableFuture<Done> copy(int node, FileRef file) {
@@ -45,15 +60,65 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
         });
     }
 
-    /** Tries each replica in reach, {@code preferredNode} first, and says whether one had the file. */
-    CompletableFuture<Boolean> copyFromAny(FileRef file, int preferredNode) {
-        CompletableFuture<Boolean> copied = CompletableFuture.completedFuture(false);
+    /** Tries each replica in reach, {@code preferredNode} first. */
+    CompletableFuture<Search> copyFromAny(FileRef file, int preferredNode) {
+        CompletableFuture<Search> search = CompletableFuture.completedFuture(new Search(false, Set.of()));
         for (int node : sources().stream()
                 .sorted(Comparator.comparing(source -> source != preferredNode))
                 .toList()) {
-            copied = copied.thenCompose(done -> done ? CompletableFuture.completedFuture(true) : tryCopy(node, file));
+            search = search.thenCompose(
+                    soFar -> soFar.copied() ? CompletableFuture.completedFuture(soFar) : tryCopy(node, file, soFar));
         }
-        return copied;
+        return search;
+    }
+
+    /**
+     * Says whether another replica gave the file. It says no only once a majority of the voters lacks it, since a node that
+     * has just started has heard of nobody. It could not serve without that majority anyway.
+     */
+    CompletableFuture<Boolean> copyUnlessLost(FileRef file, Supplier<List<Integer>> ownVoters) {
+        CompletableFuture<Boolean> copied = new CompletableFuture<>();
+        return Steps.repeat(
+                        () -> !copied.isDone(),
+                        () -> copyFromAny(file, 0).thenCompose(search -> {
+                            if (search.copied() || isMajority(search.lacking(), ownVoters.get())) {
+                                copied.complete(search.copied());
+                                return Steps.done();
+                            }
+                            return services.loop().after(ASK_AGAIN_MS).thenCompose(_ -> pace.apply(0));
+                        }))
+                .thenCompose(_ -> copied);
+    }
+
+    /** The other nodes in reach that have a replica. */
+    List<Integer> sources() {
+        return services.peers().nodes().stream()
+                .filter(node -> node.member().id() != services.self())
+                .filter(node -> reportOf(node).isPresent())
+                .map(node -> node.member().id())
+                .toList();
+    }
+
+    /** The other nodes that any replica in reach takes for voters. */
+    List<Integer> otherVoters() {
+        return votersHeardOf()
+                .flatMap(List::stream)
+                .filter(node -> node != services.self())
+                .distinct()
+                .toList();
+    }
+
+    /** Whether every checkpoint in reach that is at or past {@code minIndex} needs all these files, and there is one. */
+    CompletableFuture<Boolean> allNeed(List<NamedFile> files, long minIndex) {
+        return Futures.each(sources(), this::offerOf).thenApply(offers -> {
+            List<Set<FileRef>> lists = offers.stream()
+                    .flatMap(Optional::stream)
+                    .filter(offer -> offer.checkpoint().index() >= minIndex)
+                    .map(offer -> Set.copyOf(offer.checkpoint().files()))
+                    .toList();
+            return !lists.isEmpty()
+                    && lists.stream().allMatch(listed -> files.stream().allMatch(file -> file.isAmong(listed)));
+        });
     }
 
     /** The newest usable checkpoint in reach, if it is at or past {@code minIndex}. */
@@ -113,7 +178,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
         return ArchiveNames.segmentOf(name).isPresent() ? store.createUncached(name) : store.create(name);
     }
 
-    private CompletableFuture<Boolean> tryCopy(int node, FileRef file) {
+    private CompletableFuture<Search> tryCopy(int node, FileRef file, Search soFar) {
         ColdProgress cold = new ColdProgress(services.machine().data(), shard);
         return copy(node, file)
                 .thenCompose(_ -> services.loop().blocking(() -> {
@@ -123,9 +188,10 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
                     }
                     return cold.noteArrival(file);
                 }))
-                .thenApply(_ -> true)
-                .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal
-                        ? CompletableFuture.completedFuture(false)
+                .thenApply(_ -> new Search(true, soFar.lacking()))
+                .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal refusal
+                        ? CompletableFuture.completedFuture(
+                                refusal.code() == Refusal.Code.NOT_FOUND ? soFar.andLacking(node) : soFar)
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -133,13 +199,30 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
         return services.loop().adopt(services.transport().call(node, request, TIMEOUT_MS));
     }
 
-    private List<Integer> sources() {
+    /** Its own voters may be out of date, so those of any other replica will do. */
+    private boolean isMajority(Set<Integer> lacking, List<Integer> ownVoters) {
+        Set<Integer> without = new HashSet<>(lacking);
+        without.add(services.self());
+        for (Peers.NodeView node : services.peers().nodes()) {
+            if (node.state() == Peers.State.READY && reportOf(node).isEmpty()) {
+                without.add(node.member().id());
+            }
+        }
+        return Stream.concat(Stream.of(ownVoters), votersHeardOf())
+                .anyMatch(
+                        voters -> 2 * voters.stream().filter(without::contains).count() > voters.size());
+    }
+
+    private Stream<List<Integer>> votersHeardOf() {
         return services.peers().nodes().stream()
-                .filter(node -> node.member().id() != services.self())
-                .filter(node -> node.replicas().stream()
-                        .anyMatch(replica -> replica.shard().equals(shard)))
-                .map(node -> node.member().id())
-                .toList();
+                .flatMap(node -> reportOf(node).stream())
+                .map(ReplicaReport::voters);
+    }
+
+    private Optional<ReplicaReport> reportOf(Peers.NodeView node) {
+        return node.replicas().stream()
+                .filter(replica -> replica.shard().equals(shard))
+                .findAny();
     }
 
     private final class Download {

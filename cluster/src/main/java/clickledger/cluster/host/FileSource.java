@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.machine.UnreadableException;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
@@ -9,12 +10,17 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gives other nodes this node's checkpoints and files. It needs no running replica, and no quorum. */
+/**
+ * Gives other nodes this node's checkpoints and files. It needs no running replica, and no quorum. Only a file that it
+ * knows it can't give is {@code NOT_FOUND}, since the caller may then do without it.
+ */
 final class FileSource {
     /** Under half of the smallest heap region, or the collector would give each chunk a region of its own. */
     static final int CHUNK_BYTES = 480 << 10;
@@ -103,21 +109,23 @@ final class FileSource {
         if (file.name().contains("/") || file.name().startsWith(".")) {
             throw new Refusal(Refusal.Code.INVALID, "not a file name: " + file.name());
         }
-        if (!keeper.folder.hasSizeOf(file)) {
-            throw new Refusal(Refusal.Code.NOT_FOUND, "no copy of " + file + " here");
-        }
         try {
+            if (!keeper.folder.hasSizeOf(file)) {
+                throw new Refusal(Refusal.Code.NOT_FOUND, "no copy of " + file + " here");
+            }
             int length = Math.clamp(file.sizeBytes() - read.offset(), 0, read.maxBytes());
             return new Chunk(keeper.folder.disk().read(keeper.folder.pathOf(file.name()), read.offset(), length));
-        } catch (IOException e) {
+        } catch (UnreadableException | NoSuchFileException | AccessDeniedException e) {
             throw new Refusal(Refusal.Code.NOT_FOUND, "no copy of " + file + " here: " + e.getMessage());
+        } catch (IOException e) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "cannot read " + file + " now: " + e.getMessage());
         }
     }
 
     private ReplicaKeeper keeper(ShardId shard) {
         ReplicaKeeper keeper = keepers.apply(shard);
         if (keeper == null) {
-            throw new Refusal(Refusal.Code.NOT_FOUND, shard + " has no replica here");
+            throw new Refusal(Refusal.Code.UNAVAILABLE, shard + " has no replica here now");
         }
         return keeper;
     }

@@ -1,6 +1,7 @@
 package clickledger.cluster.host;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -10,8 +11,9 @@ import java.util.List;
  *
  * @param clockAgrees whether its clock is within 2 s of a majority of the nodes that it hears
  * @param replicaFailures how often a replica has stopped by an error, and started again
- * @param repairedFiles how many damaged files were copied again from another replica while serving
- * @param damagedFiles those that no replica in reach could repair, as {@code shard/name}
+ * @param repairedFiles how many missing or damaged files have been replaced
+ * @param damagedFiles those that no other replica has given yet, as {@code shard/name}
+ * @param checksFiles whether a replica has yet to see that all its old files are there
  */
 @Format("host.report")
 public record HostReport(
@@ -23,7 +25,8 @@ public record HostReport(
         long repairedFiles,
         List<String> damagedFiles,
         List<Mended> mends,
-        List<Halt> halts) {
+        List<Halt> halts,
+        @Since(2) boolean checksFiles) {
 
     /**
      * How often one replica has mended one kind of state, in all of the node's runs.

@@ -1,15 +1,26 @@
 package clickledger.cluster.host;
 
 import clickledger.core.replica.ShardId;
+import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Counts what has gone wrong on this node, for its {@link HostReport}. Safe for any thread. */
 final class Incidents {
     private long replicaFailures;
     private long repairedFiles;
-    private final Map<ShardId, List<String>> unrepaired = new HashMap<>();
+    private final Map<ShardId, Map<Finder, List<String>>> unrepaired = new HashMap<>();
+    private final Set<ShardId> unchecked = new LinkedHashSet<>();
+
+    /** Who knows that a file is missing or damaged. */
+    enum Finder {
+        SCRUB,
+        CENSUS,
+        REPLICA
+    }
 
     synchronized void replicaFailed() {
         replicaFailures++;
@@ -19,9 +30,25 @@ final class Incidents {
         repairedFiles++;
     }
 
-    /** All of a replica's files that are damaged now. */
-    synchronized void unrepaired(ShardId shard, List<String> files) {
-        unrepaired.put(shard, files.stream().map(file -> shard + "/" + file).toList());
+    /** Replaces what that finder last said of the replica's files. */
+    synchronized void unrepaired(ShardId shard, Finder finder, List<String> files) {
+        unrepaired
+                .computeIfAbsent(shard, _ -> new EnumMap<>(Finder.class))
+                .put(finder, files.stream().map(file -> shard + "/" + file).toList());
+    }
+
+    /** Whether the replica has yet to see that all its files are there. */
+    synchronized void unchecked(ShardId shard, boolean isUnchecked) {
+        if (isUnchecked) {
+            unchecked.add(shard);
+        } else {
+            unchecked.remove(shard);
+        }
+    }
+
+    synchronized void runEnded(ShardId shard) {
+        unrepaired.remove(shard);
+        unchecked.remove(shard);
     }
 
     synchronized HostReport report(
@@ -33,8 +60,13 @@ final class Incidents {
                 clockAgrees,
                 replicaFailures,
                 repairedFiles,
-                unrepaired.values().stream().flatMap(List::stream).sorted().toList(),
+                unrepaired.values().stream()
+                        .flatMap(found -> found.values().stream().flatMap(List::stream))
+                        .distinct()
+                        .sorted()
+                        .toList(),
                 mends,
-                halts);
+                halts,
+                !unchecked.isEmpty());
     }
 }

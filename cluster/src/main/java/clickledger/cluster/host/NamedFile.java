@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** A file that a checkpoint needs: {@code listed} is the file itself, or the part that names it. */
 record NamedFile(FileRef file, FileRef listed) {
@@ -39,6 +40,11 @@ record NamedFile(FileRef file, FileRef listed) {
             }
         }
         return Optional.empty();
+    }
+
+    /** Whether a checkpoint that lists these files needs this very one. */
+    boolean isAmong(Set<FileRef> others) {
+        return others.contains(listed) || others.contains(file);
     }
 
     private static Optional<FileRef> among(List<FileRef> files, String name) {

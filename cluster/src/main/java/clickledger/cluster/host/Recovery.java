@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -51,14 +52,21 @@ final class Recovery {
     /** A part is a day of the archive, and no click or verdict reads further back than this. */
     private static final int RECENT_PARTS = 64;
 
-    /** The fate of old days' files decides nothing more once so many are lost, and the scrubber finds each again. */
-    private static final int MAX_LOST_OLD_FILES = 10_000;
+    /** So many older days are looked at too, from the oldest on. A cold disk that is gone takes whole spans of them with it. */
+    private static final int SAMPLED_PARTS = 8;
+
+    /** The fate of old days' files decides nothing more once so many are lost, and the {@link Census} finds each again. */
+    private static final int MAX_LOST_OLD_FILES = 1000;
+
+    /** For how long a copy waits for a voter that is away, and may have a file that all the others lack. */
+    private static final long PATIENCE_MS = 600_000;
 
     private final HostServices services;
     private final NodeLoop loop;
     private final ShardId shard;
     private final ShardFolder folder;
     private final Set<String> suspects;
+    private final Trust trust;
 
     /** The files that are wrong though they pass every check, until a copy has replaced them. */
     final Set<String> disguised = new HashSet<>();
@@ -78,7 +86,11 @@ final class Recovery {
     /** Whatever took a file away may have taken old ones too. Wrong bytes in one file say nothing of the others. */
     private boolean missedAFile;
 
-    Recovery(HostServices services, ShardId shard, ShardFolder folder, Set<String> suspects) {
+    /** Since when a copy has lacked only what all replicas in reach lack. */
+    private OptionalLong stuckSinceMs = OptionalLong.empty();
+
+    Recovery(HostServices services, ShardId shard, ShardFolder folder, Set<String> suspects, Trust trust) {
+        this.trust = trust;
         this.services = services;
         this.shard = shard;
         this.folder = folder;
@@ -95,11 +107,22 @@ final class Recovery {
     }
 
     /**
+     * @param lost the files of its checkpoint that it could neither find nor fetch, or the first of them
+     * @param unseen those of the checkpoint's list at which, and at whose files, it has not looked to the end
+     */
+    record Start(Outcome outcome, List<NamedFile> lost, List<FileRef> unseen) {
+        /** Whether it has just tried all that a restart could do for this file. */
+        boolean gaveUpOn(NamedFile file) {
+            return outcome == Outcome.LACKS_FILES && (lost.size() >= MAX_LOST_OLD_FILES || lost.contains(file));
+        }
+    }
+
+    /**
      * Fails if it needs a copy that no node in reach can give; the caller tries again.
      *
      * @param trustOnceLoaded asked after the checkpoint has been read
      */
-    CompletableFuture<Outcome> prepare(
+    CompletableFuture<Start> prepare(
             RaftMember member,
             Replica.Factory factory,
             FileStore store,
@@ -107,17 +130,18 @@ final class Recovery {
             Supplier<Trust.Level> trustOnceLoaded) {
         Attempt attempt = new Attempt(member, factory, store, pace);
         return load().thenCompose(copying -> {
-                    Trust.Level trust = trustOnceLoaded.get();
-                    return copying || trust == Trust.Level.FULL ? attempt.run(copying) : attempt.replace(trust);
+                    Trust.Level level = trustOnceLoaded.get();
+                    attempt.own = folder.checkpoint();
+                    attempt.ownFiles = Set.copyOf(folder.listedFiles());
+                    return copying || level == Trust.Level.FULL ? attempt.run(copying) : attempt.replace(level);
                 })
                 .thenApply(_ -> {
                     present.clear();
                     copied.clear();
                     wholeParts.clear();
                     missedAFile = false;
-                    return attempt.installed
-                            ? Outcome.COPIED
-                            : attempt.ownIsBroken ? Outcome.LACKS_FILES : Outcome.WHOLE;
+                    stuckSinceMs = OptionalLong.empty();
+                    return attempt.start();
                 });
     }
 
@@ -134,7 +158,12 @@ final class Recovery {
     }
 
     /** What became of the files of one list, but for those that were skipped. */
-    private record Secured(List<FileRef> here, List<FileRef> lost) {}
+    private record Secured(List<FileRef> here, List<NamedFile> lost) {}
+
+    /** Gets a file that is missing or damaged, and says whether it could. */
+    private interface Fetch extends Function<NamedFile, CompletableFuture<Boolean>> {
+        Fetch NONE = _ -> CompletableFuture.completedFuture(false);
+    }
 
     private final class Attempt {
         private final RaftMember member;
@@ -144,7 +173,24 @@ final class Recovery {
         private final FileCopier copier;
 
         /** What the last walk could neither find nor fetch. */
-        private final List<FileRef> lost = new ArrayList<>();
+        private final List<NamedFile> lost = new ArrayList<>();
+
+        /** The nodes that said of each file which this round of a copy could not get that they lack it too. */
+        private final Set<Integer> lackingAll = new HashSet<>();
+
+        /** Its checkpoint before this attempt, and what that lists. */
+        private @Nullable StoredCheckpoint own;
+
+        private Set<FileRef> ownFiles = Set.of();
+
+        /** Whether a copy has begun, which must get all the files that it can. */
+        private boolean copies;
+
+        /** Whether it has no way to start but a copy, so that one which lacks files is better than none. */
+        private boolean mustCopy;
+
+        /** What was wrong with its own folder, which operators are told once it has been replaced. */
+        private @Nullable String damage;
 
         /** Whether its own checkpoint names files that are lost. Another replica may have other bytes under their names. */
         private boolean ownIsBroken;
@@ -154,7 +200,7 @@ final class Recovery {
         /** Whether the walk is at the files of a part that is older than {@link #RECENT_PARTS}. */
         private boolean walksOldPart;
 
-        /** Old parts of its own checkpoint. They and their files are left to the scrubber, so that age costs a start nothing. */
+        /** Old parts of its own checkpoint. They and their files are left to the {@link Census}, so that age costs a start nothing. */
         private Set<FileRef> skipped = Set.of();
 
         Attempt(RaftMember member, Replica.Factory factory, FileStore store, Pacer.Pace pace) {
@@ -165,15 +211,27 @@ final class Recovery {
             copier = new FileCopier(services, shard, store, pace);
         }
 
+        Start start() {
+            return new Start(
+                    installed ? Outcome.COPIED : ownIsBroken ? Outcome.LACKS_FILES : Outcome.WHOLE,
+                    List.copyOf(lost),
+                    folder.listedFiles().stream()
+                            .filter(file -> !lost.isEmpty() || skipped.contains(file))
+                            .toList());
+        }
+
         CompletableFuture<Done> run(boolean copying) {
             if (copying) {
-                return copyCheckpoint(1);
+                // It can't see its own checkpoint now, and so can't tell which links of that to keep.
+                return loop.blocking(folder::isUndoable).thenCompose(undoable -> {
+                    mustCopy = !undoable;
+                    return copyCheckpoint(1);
+                });
             }
-            StoredCheckpoint own = folder.checkpoint();
             if (own != null) {
                 member.restore(own.base());
             }
-            List<FileRef> listed = own == null ? List.of() : own.files();
+            List<FileRef> listed = folder.listedFiles();
             List<String> suspected = List.copyOf(suspects);
             return loop.blocking(() -> oldPartsWithout(suspected, listed))
                     .thenCompose(unsuspected -> {
@@ -185,19 +243,19 @@ final class Recovery {
         }
 
         /** It keeps the files that the other checkpoint names too, without reading them. */
-        CompletableFuture<Done> replace(Trust.Level trust) {
-            StoredCheckpoint own = folder.checkpoint();
-            skipped = own == null ? Set.of() : oldParts(own.files());
+        CompletableFuture<Done> replace(Trust.Level level) {
+            skipped = unsampledOldParts(folder.listedFiles());
             return walk(
-                            own == null ? List.of() : own.files(),
+                            folder.listedFiles(),
                             file -> !suspects.contains(file.name())
                                     && !disguised.contains(file.name())
                                     && !CheckpointPart.isPart(file),
-                            _ -> CompletableFuture.completedFuture(false))
+                            Fetch.NONE)
                     // A part may be what can't be decoded.
                     .handle((_, _) -> ownIsBroken = !lost.isEmpty())
                     .thenCompose(_ -> {
-                        if (trust == Trust.Level.NONE) {
+                        if (level == Trust.Level.NONE) {
+                            mustCopy = true;
                             return copyOr(
                                     -1,
                                     () -> CompletableFuture.failedFuture(
@@ -237,16 +295,29 @@ final class Recovery {
             return member.log().voters().equals(Voters.UNKNOWN)
                     ? CompletableFuture.failedFuture(new IOException(
                             "its checkpoint is unreadable, and is kept until a leader shows that it can be replaced"))
-                    : loop.blocking(folder::deleteCheckpoint);
+                    : loop.blocking(folder::deleteCheckpoint).thenApply(done -> {
+                        trust.repaired("its checkpoint was damaged, so it replayed its log");
+                        return done;
+                    });
         }
 
         /** With no cure for lost files in reach it starts anyway: every read is checked, so it serves what it can and no more. */
         private CompletableFuture<Boolean> needsCopy(long ownIndex) {
             ownIsBroken = !lost.isEmpty();
+            if (ownIsBroken) {
+                damage = lost.getFirst().file().name() + " was missing or damaged";
+            } else if (folder.hasDamagedCheckpoint()) {
+                damage = "its checkpoint was damaged";
+            }
             long minIndex = member.neededCheckpointIndex();
-            return ownIndex < minIndex || lost.isEmpty()
-                    ? CompletableFuture.completedFuture(ownIndex < minIndex)
-                    : copier.hasCheckpointWithout(List.copyOf(lost), minIndex);
+            mustCopy = ownIndex < minIndex;
+            return mustCopy || lost.isEmpty()
+                    ? CompletableFuture.completedFuture(mustCopy)
+                    : copier.hasCheckpointWithout(lostFiles(), minIndex);
+        }
+
+        private List<FileRef> lostFiles() {
+            return lost.stream().map(NamedFile::file).toList();
         }
 
         /** It reads only the suspect files through; checked reads and the scrubber find damage in the others. */
@@ -262,15 +333,24 @@ final class Recovery {
                     && (!readAll || (walksOldPart && !readOld))
                     && !CheckpointPart.isPart(file)
                     && !folder.disk().isUnvouched(folder.pathOf(file.name()));
-            Function<FileRef, CompletableFuture<Boolean>> fetch = file -> {
+            Fetch fetch = named -> {
+                FileRef file = named.file();
                 LOG.warn("{}: {} is missing or damaged", shard, file.name());
                 distrustedUntilMs = loop.elapsedMs() + DISTRUST_MS;
-                return loop.blocking(() -> isGone(file))
+                return loop.blocking(() -> {
+                            folder.dropForeignLink(file);
+                            return folder.lacks(file);
+                        })
                         .thenCompose(gone -> {
                             missedAFile |= gone;
-                            return copier.copyFromAny(file, 0);
+                            return copier.copyUnlessLost(
+                                    file, () -> member.status().voterNodes());
                         })
                         .thenApply(fetched -> {
+                            if (fetched) {
+                                trust.repaired(file.name()
+                                        + " was missing or damaged, and has been copied again from another replica");
+                            }
                             stoppedForOldFile |= fetched
                                     && suspects.contains(file.name())
                                     && (walksOldPart
@@ -292,28 +372,23 @@ final class Recovery {
                     .thenCompose(_ -> loop.blocking(() -> {
                         // The other suspects were written after the checkpoint, and will be written again,
                         // unless what can't be read names them.
-                        boolean allKnown =
-                                !folder.hasDamagedCheckpoint() && lost.stream().noneMatch(CheckpointPart::isPart);
-                        doubted.stream()
-                                .filter(name -> allKnown && folder.disk().exists(folder.pathOf(name)))
-                                .forEach(store::delete);
+                        boolean allKnown = !folder.hasDamagedCheckpoint()
+                                && lost.size() < MAX_LOST_OLD_FILES
+                                && lostFiles().stream().noneMatch(CheckpointPart::isPart);
+                        for (String name : doubted) {
+                            if (allKnown && folder.disk().exists(folder.pathOf(name))) {
+                                store.delete(name);
+                            }
+                        }
                         suspects.clear();
                         return Done.DONE;
                     }))
                     .thenCompose(_ -> own == null || lost.isEmpty() ? Steps.done() : rebuild(own));
         }
 
-        /** It removes an unvouched link, which may lead to a sound file of another cluster that passes every check of a reader. */
-        private boolean isGone(FileRef file) {
-            if (folder.disk().isUnvouched(folder.pathOf(file.name()))) {
-                store.delete(file.name());
-            }
-            return !folder.disk().exists(folder.pathOf(file.name()));
-        }
-
         /** None if a suspect isn't found: it will be deleted, so every part must show that it doesn't name it. */
         private Set<FileRef> oldPartsWithout(List<String> doubted, List<FileRef> listed) {
-            Set<FileRef> old = new HashSet<>(oldParts(listed));
+            Set<FileRef> old = unsampledOldParts(listed);
             for (String name : doubted) {
                 NamedFile.find(store, listed, name).ifPresentOrElse(named -> old.remove(named.listed()), old::clear);
             }
@@ -322,7 +397,8 @@ final class Recovery {
 
         private CompletableFuture<Done> rebuild(StoredCheckpoint own) {
             LOG.warn("{}: no replica in reach has {} of its files, so it rebuilds those it can", shard, lost.size());
-            List<FileRef> wanted = List.copyOf(lost);
+            List<NamedFile> before = List.copyOf(lost);
+            List<FileRef> wanted = lostFiles();
             return loop.blocking(() -> {
                         Checkpoint mended = factory.restore(services.config().spec(), store, own.checkpoint(), wanted);
                         Set<FileRef> replaced = new HashSet<>(own.files());
@@ -334,7 +410,19 @@ final class Recovery {
                                 .filter(file -> !replaced.contains(file))
                                 .toList();
                     })
-                    .thenCompose(rest -> walk(rest, _ -> false, _ -> CompletableFuture.completedFuture(false)));
+                    .thenCompose(rest -> walk(rest, _ -> false, Fetch.NONE))
+                    .thenApply(done -> {
+                        Set<FileRef> left = Set.copyOf(lostFiles());
+                        lost.clear();
+                        for (NamedFile named : before) {
+                            if (left.contains(named.file())) {
+                                lost.add(named);
+                            } else {
+                                trust.repaired(named.file().name() + " was missing or damaged, and has been rebuilt");
+                            }
+                        }
+                        return done;
+                    });
         }
 
         /** It goes on past a file that the source has dropped meanwhile, since the next round will need most of the rest. */
@@ -349,14 +437,37 @@ final class Recovery {
                 }
                 FileCopier.Offer offer = newest.get();
                 long startMs = loop.elapsedMs();
+                copies = true;
+                lackingAll.clear();
+                lackingAll.addAll(copier.sources());
                 return walk(
                                 offer.checkpoint().files(),
                                 file -> file.equals(present.get(file.name())) || file.equals(copied.get(file.name())),
                                 file -> copy(file, offer.node()))
                         .thenCompose(_ -> {
                             boolean fresh = loop.elapsedMs() - startMs < FRESH_COPY_MS || round > MAX_COPY_ROUNDS / 2;
-                            return lost.isEmpty() && fresh ? install(offer) : copyCheckpoint(round + 1);
-                        });
+                            return fresh ? isAllToBeHad(minIndex) : CompletableFuture.completedFuture(false);
+                        })
+                        .thenCompose(enough -> enough ? install(offer) : copyCheckpoint(round + 1));
+            });
+        }
+
+        /** The others serve without a file that all of them need and none has. Waiting for it would only leave them alone. */
+        private CompletableFuture<Boolean> isAllToBeHad(long minIndex) {
+            if (lost.isEmpty()
+                    || !mustCopy
+                    || !lackingAll.containsAll(copier.sources())
+                    || lost.stream()
+                            .anyMatch(named -> disguised.contains(named.file().name()))) {
+                return CompletableFuture.completedFuture(lost.isEmpty());
+            }
+            return copier.allNeed(List.copyOf(lost), minIndex).thenApply(needed -> {
+                if (!needed) {
+                    return false;
+                }
+                long sinceMs = stuckSinceMs.orElse(loop.elapsedMs());
+                stuckSinceMs = OptionalLong.of(sinceMs);
+                return lackingAll.containsAll(copier.otherVoters()) || loop.elapsedMs() - sinceMs >= PATIENCE_MS;
             });
         }
 
@@ -372,22 +483,30 @@ final class Recovery {
             });
         }
 
-        /** Its own files are kept, since the source may be lost before the copy is whole. */
-        private CompletableFuture<Boolean> copy(FileRef file, int node) {
+        /**
+         * Its own files are kept, since the source may be lost before the copy is whole. One that both checkpoints name stays
+         * in place until a sound one has come, since there may be none.
+         */
+        private CompletableFuture<Boolean> copy(NamedFile named, int node) {
+            FileRef file = named.file();
             copied.remove(file.name());
             return loop.blocking(() -> {
-                        if (ownIsBroken || folder.disk().exists(folder.pathOf(file.name()))) {
+                        if (named.isAmong(ownFiles)) {
+                            folder.dropForeignLink(file);
+                        } else if (ownIsBroken || folder.disk().exists(folder.pathOf(file.name()))) {
                             folder.displace(file.name());
                         }
                         return Done.DONE;
                     })
                     .thenCompose(_ -> copier.copyFromAny(file, node))
-                    .thenApply(done -> {
-                        if (done) {
+                    .thenApply(search -> {
+                        if (search.copied()) {
                             copied.put(file.name(), file);
                             disguised.remove(file.name());
+                        } else {
+                            lackingAll.retainAll(search.lacking());
                         }
-                        return done;
+                        return search.copied();
                     });
         }
 
@@ -404,6 +523,9 @@ final class Recovery {
                         member.restore(copy.base());
                         LOG.info(
                                 "{} copied the checkpoint at entry {} from node {}", shard, copy.index(), offer.node());
+                        if (damage != null && lost.isEmpty()) {
+                            trust.repaired(damage + ", so it copied another replica's state");
+                        }
                         return done;
                     });
         }
@@ -412,54 +534,71 @@ final class Recovery {
          * Makes sure of the files and of those that their parts name, and lists in {@link #lost} those that it can't have.
          *
          * @param trusted those that need only have the right size. It is called off the loop, but one call at a time.
-         * @param fetch gets one that is missing or damaged, and says whether it could
          */
-        private CompletableFuture<Done> walk(
-                List<FileRef> files, Predicate<FileRef> trusted, Function<FileRef, CompletableFuture<Boolean>> fetch) {
+        private CompletableFuture<Done> walk(List<FileRef> files, Predicate<FileRef> trusted, Fetch fetch) {
             lost.clear();
             walksOldPart = false;
             Set<FileRef> old = oldParts(files);
-            return secure(() -> files, trusted, fetch).thenCompose(top -> {
-                lost.addAll(top.lost());
-                Deque<FileRef> parts = new ArrayDeque<>(
-                        top.here().stream().filter(CheckpointPart::isPart).toList());
-                return Steps.drain(parts, part -> {
-                    walksOldPart = old.contains(part);
-                    return secure(() -> CheckpointPart.namedBy(store, part), trusted, fetch)
-                            .thenAccept(named -> {
-                                if (walksOldPart) {
-                                    summarize(part, named);
-                                } else {
-                                    lost.addAll(named.lost());
-                                }
-                            });
-                });
-            });
+            return secure(() -> files, file -> new NamedFile(file, file), trusted, fetch)
+                    .thenCompose(top -> {
+                        lost.addAll(top.lost());
+                        Deque<FileRef> parts = new ArrayDeque<>(top.here().stream()
+                                .filter(CheckpointPart::isPart)
+                                .toList());
+                        return Steps.drain(parts, part -> {
+                            walksOldPart = old.contains(part);
+                            if (walksOldPart && !copies && lost.size() >= MAX_LOST_OLD_FILES) {
+                                return Steps.done();
+                            }
+                            return secure(
+                                            () -> CheckpointPart.namedBy(store, part),
+                                            file -> new NamedFile(file, part),
+                                            trusted,
+                                            fetch)
+                                    .thenAccept(named -> {
+                                        if (walksOldPart) {
+                                            summarize(part, named);
+                                        } else {
+                                            lost.addAll(named.lost());
+                                        }
+                                    });
+                        });
+                    });
         }
 
         private CompletableFuture<Secured> secure(
                 Callable<List<FileRef>> files,
+                Function<FileRef, NamedFile> naming,
                 Predicate<FileRef> trusted,
-                Function<FileRef, CompletableFuture<Boolean>> fetch) {
-            return loop.blocking(() -> files.call().stream()
-                            .filter(file -> !isSkipped(file) || !folder.hasSizeOf(file))
-                            .collect(Collectors.partitioningBy(file -> trusted.test(file) && folder.hasSizeOf(file))))
-                    .thenCompose(sure -> {
-                        Secured outcome =
-                                new Secured(new ArrayList<>(sure.getOrDefault(true, List.of())), new ArrayList<>());
-                        return Steps.drain(new ArrayDeque<>(sure.getOrDefault(false, List.of())), file -> {
-                                    present.remove(file.name());
-                                    wholeParts.remove(file.name());
-                                    return check.isIntact(file)
-                                            .thenCompose(intact -> intact && !disguised.contains(file.name())
-                                                    ? CompletableFuture.completedFuture(true)
-                                                    : fetch.apply(file))
-                                            .thenAccept(have -> (have ? outcome.here() : outcome.lost()).add(file));
-                                })
-                                .thenApply(_ -> {
-                                    outcome.here().forEach(file -> present.put(file.name(), file));
-                                    return outcome;
+                Fetch fetch) {
+            Secured outcome = new Secured(new ArrayList<>(), new ArrayList<>());
+            return loop.blocking(() -> {
+                        Deque<FileRef> unsure = new ArrayDeque<>();
+                        for (FileRef file : files.call()) {
+                            if (!isSkipped(file) || !folder.hasSizeOf(file)) {
+                                (trusted.test(file) && folder.hasSizeOf(file) ? outcome.here() : unsure).add(file);
+                            }
+                        }
+                        return unsure;
+                    })
+                    .thenCompose(unsure -> Steps.drain(unsure, file -> {
+                        present.remove(file.name());
+                        wholeParts.remove(file.name());
+                        return check.isIntact(file)
+                                .thenCompose(intact -> intact && !disguised.contains(file.name())
+                                        ? CompletableFuture.completedFuture(true)
+                                        : fetch.apply(naming.apply(file)))
+                                .thenAccept(have -> {
+                                    if (have) {
+                                        outcome.here().add(file);
+                                    } else {
+                                        outcome.lost().add(naming.apply(file));
+                                    }
                                 });
+                    }))
+                    .thenApply(_ -> {
+                        outcome.here().forEach(file -> present.put(file.name(), file));
+                        return outcome;
                     });
         }
 
@@ -478,6 +617,15 @@ final class Recovery {
             } else if (lost.size() < MAX_LOST_OLD_FILES) {
                 lost.addAll(named.lost());
             }
+        }
+
+        private static Set<FileRef> unsampledOldParts(List<FileRef> files) {
+            Set<FileRef> old = new HashSet<>(oldParts(files));
+            List<FileRef> oldestFirst = files.stream().filter(old::contains).toList();
+            for (int i = 0; i < oldestFirst.size(); i += Math.ceilDiv(oldestFirst.size(), SAMPLED_PARTS)) {
+                old.remove(oldestFirst.get(i));
+            }
+            return old;
         }
 
         private static Set<FileRef> oldParts(List<FileRef> files) {

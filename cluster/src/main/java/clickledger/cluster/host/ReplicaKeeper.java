@@ -76,7 +76,7 @@ final class ReplicaKeeper {
         loop = services.loop();
         folder = new ShardFolder(services.machine().data(), shard);
         trust = new Trust(services, folder);
-        recovery = new Recovery(services, shard, folder, suspects);
+        recovery = new Recovery(services, shard, folder, suspects, trust);
         invitedUntilMs = loop.elapsedMs();
     }
 
@@ -260,10 +260,14 @@ final class ReplicaKeeper {
                                     store,
                                     services.catchUpPace().until(cancelled),
                                     this::trustOnceLoaded)
-                            .thenAccept(trust::prepared)
-                            .thenCompose(_ -> cancelled.getAsBoolean()
-                                    ? CompletableFuture.completedFuture(new Ending.Closed())
-                                    : serve(new ReplicaRun(services, member, folder, store, suspects), replicas));
+                            .thenCompose(start -> {
+                                trust.prepared(start.outcome());
+                                return cancelled.getAsBoolean()
+                                        ? CompletableFuture.completedFuture(new Ending.Closed())
+                                        : serve(
+                                                new ReplicaRun(services, member, folder, store, suspects, start),
+                                                replicas);
+                            });
                     return Steps.andFinally(
                             ending,
                             () -> loop.blocking(() -> {
@@ -274,10 +278,20 @@ final class ReplicaKeeper {
     }
 
     private CompletableFuture<Ending> serve(ReplicaRun current, Replica.Factory replicas) {
+        // Before it serves, so that no status calls it healthy until the scrubber has taken it up.
+        services.incidents()
+                .unrepaired(
+                        shard,
+                        Incidents.Finder.SCRUB,
+                        current.recovered.lost().stream()
+                                .map(lost -> lost.file().name())
+                                .toList());
+        current.setUnchecked(!current.recovered.unseen().isEmpty());
         run = current;
         current.start(replicas);
         return Steps.andFinally(loop.adopt(current.ending), () -> {
             run = null;
+            services.incidents().runEnded(shard);
             return current.close();
         });
     }

@@ -40,6 +40,7 @@ final class ReplicaRun implements StateMachine {
     final RaftMember member;
     final Applier applier;
     final Witness witness;
+    final Recovery.Start recovered;
     final CompletableFuture<Ending> ending = new CompletableFuture<>();
 
     /** Names of files that a reader has found damaged. */
@@ -56,7 +57,14 @@ final class ReplicaRun implements StateMachine {
     private volatile boolean caughtUp;
     private volatile boolean lacksRoom;
 
-    ReplicaRun(HostServices services, RaftMember member, ShardFolder folder, Disk.Store files, Set<String> suspects) {
+    ReplicaRun(
+            HostServices services,
+            RaftMember member,
+            ShardFolder folder,
+            Disk.Store files,
+            Set<String> suspects,
+            Recovery.Start recovered) {
+        this.recovered = recovered;
         this.services = services;
         this.member = member;
         this.folder = folder;
@@ -134,6 +142,17 @@ final class ReplicaRun implements StateMachine {
     boolean awaitsFiles() {
         Replica open = replica;
         return open != null && open.awaitsFiles();
+    }
+
+    /** Says for the node's report whether it has yet to see that all its files are there. */
+    void setUnchecked(boolean unchecked) {
+        services.incidents()
+                .unchecked(shard, unchecked && services.peers().directory().formatVersion() >= 2);
+    }
+
+    List<String> overdueFiles() {
+        Replica open = replica;
+        return open == null ? List.of() : open.overdueFiles();
     }
 
     boolean hasCaughtUp() {

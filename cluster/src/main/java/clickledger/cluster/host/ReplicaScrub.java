@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -93,7 +94,8 @@ final class ReplicaScrub {
     }
 
     /** It goes on until the run ends. */
-    void start() {
+    void start(List<NamedFile> knownToBeLost) {
+        knownToBeLost.stream().limit(MAX_UNREPAIRED).forEach(unrepaired::add);
         saving = orWarn(
                 "its progress", subject.blocking(folder::readScrubProgress).thenAccept(progress -> {
                     saved = progress;
@@ -110,9 +112,13 @@ final class ReplicaScrub {
 
     /** Reads a file through at the given pace, and repairs it if need be. */
     CompletableFuture<?> check(NamedFile named, Pacer.Pace at) {
+        return check(named, at, true);
+    }
+
+    private CompletableFuture<?> check(NamedFile named, Pacer.Pace at, boolean mayStop) {
         return new FileCheck(loop, folder, at)
                 .isIntact(named.file())
-                .thenCompose(intact -> intact ? forget(named) : repair(named, true))
+                .thenCompose(intact -> intact ? forget(named) : repair(named, mayStop))
                 .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof AccessDeniedException
                         // A copy takes its place, but a restart would not get past it.
                         ? repair(named, false)
@@ -219,7 +225,10 @@ final class ReplicaScrub {
 
     private CompletableFuture<?> retryUnrepaired() {
         Deque<NamedFile> files = new ArrayDeque<>(unrepaired);
-        return Steps.drain(files, this::checkOrWarn);
+        // Whether a restart would help is the same for all the files of a day, and costs reading the others'
+        // checkpoints.
+        Set<FileRef> asked = new HashSet<>();
+        return Steps.drain(files, file -> orWarn(file.file().name(), check(file, pace, asked.add(file.listed()))));
     }
 
     private CompletableFuture<Done> repair(NamedFile named, boolean mayStop) {

@@ -31,7 +31,7 @@ final class Scrubber {
     private final NodeLoop loop;
     private final Supplier<List<ReplicaRun>> runs;
     private final Pacer pacer;
-    private final Map<ReplicaRun, ReplicaScrub> scrubs = new HashMap<>();
+    private final Map<ReplicaRun, Running> scrubs = new HashMap<>();
     private final Set<FileRef> stoppedFor = new HashSet<>();
 
     Scrubber(HostServices services, Supplier<List<ReplicaRun>> runs) {
@@ -41,9 +41,11 @@ final class Scrubber {
         pacer = new Pacer(loop, services.config().settings().get(Setting.SCRUB_RATE));
     }
 
-    /** Starts to scrub the replicas that have started. */
+    /** Starts to scrub the replicas that have started, and notes which files each still waits for. */
     void startPasses() {
-        runs.get().forEach(this::scrubOf);
+        for (ReplicaRun run : runs.get()) {
+            running(run).report(Incidents.Finder.REPLICA, run.overdueFiles());
+        }
     }
 
     /** Trouble with one file or replica doesn't keep the others from being checked. */
@@ -60,30 +62,28 @@ final class Scrubber {
                         })));
     }
 
-    private ReplicaScrub scrubOf(ReplicaRun run) {
-        ReplicaScrub scrub = scrubs.get(run);
-        if (scrub == null) {
-            scrub = new ReplicaScrub(loop, run.folder, run.files, pacer, new Running(run));
-            scrubs.put(run, scrub);
-            Futures.orLog(loop.adopt(run.ending).thenRun(() -> {
-                scrubs.remove(run);
-                services.incidents().unrepaired(run.shard, List.of());
-            }));
-            scrub.start();
+    private Running running(ReplicaRun run) {
+        Running running = scrubs.get(run);
+        if (running == null) {
+            running = new Running(run);
+            scrubs.put(run, running);
+            Futures.orLog(loop.adopt(run.ending).thenRun(() -> scrubs.remove(run)));
+            running.scrub.start(run.recovered.lost());
+            new Census(loop, run.folder, run.files, running).start(run.recovered.unseen());
         }
-        return scrub;
+        return running;
     }
 
     private CompletableFuture<Done> checkSuspect(ReplicaRun run, String name) {
-        return new Running(run)
-                .blocking(() -> NamedFile.find(run.files, run.folder.listedFiles(), name))
+        Running running = running(run);
+        return running.blocking(() -> NamedFile.find(run.files, run.folder.listedFiles(), name))
                 .thenCompose(named -> {
                     if (named.isEmpty()) {
                         // No checkpoint names it yet, so replaying the log will write it again.
                         run.failed(new DamagedFileException(name, "a reader found it so"));
                         return Steps.done();
                     }
-                    return scrubOf(run)
+                    return running.scrub
                             .check(named.get(), services.catchUpPace().until(run.ending::isDone))
                             .thenApply(_ -> {
                                 if (!run.ending.isDone()) {
@@ -95,11 +95,16 @@ final class Scrubber {
                 });
     }
 
-    private final class Running implements ReplicaScrub.Subject {
+    private final class Running implements ReplicaScrub.Subject, Census.Subject {
         private final ReplicaRun run;
+        private final ReplicaScrub scrub;
+
+        /** The passes and the census may come to one file at once. */
+        private final Map<FileRef, CompletableFuture<Boolean>> copying = new HashMap<>();
 
         Running(ReplicaRun run) {
             this.run = run;
+            scrub = new ReplicaScrub(loop, run.folder, run.files, pacer, this);
         }
 
         @Override
@@ -113,19 +118,32 @@ final class Scrubber {
         }
 
         @Override
+        public boolean hasRoom() {
+            return !services.space().isLow();
+        }
+
+        @Override
         public CompletableFuture<Done> scrubLog(Pacer.Pace pace) {
             return run.member.disk().scrub(pace);
         }
 
         @Override
         public CompletableFuture<Boolean> copyAgain(FileRef file) {
-            return run.copy(services.catchUpPace(), copier -> copier.copyFromAny(file, 0))
-                    .thenApply(copied -> {
-                        if (copied) {
+            CompletableFuture<Boolean> copy = copying.computeIfAbsent(file, this::copy);
+            Futures.whenDone(copy, (_, _) -> copying.remove(file, copy));
+            return copy;
+        }
+
+        private CompletableFuture<Boolean> copy(FileRef file) {
+            return blocking(() -> run.folder.dropForeignLink(file))
+                    .thenCompose(_ -> run.copy(services.catchUpPace(), copier -> copier.copyFromAny(file, 0)))
+                    .thenApply(search -> {
+                        run.files.forget(file.name());
+                        if (search.copied()) {
                             services.incidents().repaired();
                             reportMend(file.name() + " was damaged, and has been copied again from another replica");
                         }
-                        return copied;
+                        return search.copied();
                     });
         }
 
@@ -137,7 +155,7 @@ final class Scrubber {
                         long ownIndex =
                                 Objects.requireNonNull(run.folder.checkpoint()).index();
                         // A checkpoint with the same part needs the file too, which saves reading all its parts.
-                        return stoppedFor.add(file)
+                        return !run.recovered.gaveUpOn(damaged) && stoppedFor.add(file)
                                 ? CompletableFuture.completedFuture(true)
                                 : copier.hasCheckpointWithout(List.of(file, damaged.listed()), ownIndex);
                     })
@@ -155,7 +173,21 @@ final class Scrubber {
 
         @Override
         public void reportUnrepaired(List<String> names) {
-            services.incidents().unrepaired(run.shard, names);
+            report(Incidents.Finder.SCRUB, names);
+        }
+
+        @Override
+        public void reportCensus(List<String> absent, boolean isUnderWay) {
+            report(Incidents.Finder.CENSUS, absent);
+            if (!hasEnded()) {
+                run.setUnchecked(isUnderWay);
+            }
+        }
+
+        private void report(Incidents.Finder finder, List<String> names) {
+            if (!hasEnded()) {
+                services.incidents().unrepaired(run.shard, finder, names);
+            }
         }
     }
 }

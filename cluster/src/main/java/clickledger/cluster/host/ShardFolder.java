@@ -9,8 +9,12 @@ import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Where one replica keeps its checkpoint and files. Its calls wait for the disk, unless they say otherwise. */
@@ -209,14 +213,18 @@ final class ShardFolder {
         return true;
     }
 
-    private boolean isUndoable() {
+    /** Whether a copy has set aside files of its own, which {@link #undoCopy} would put back. */
+    boolean isUndoable() {
         return disk.sizeBytes(shard + "/copying") == UNDOABLE.length;
     }
 
     private void putBack(String name, String path) throws IOException {
+        String aside = displaced() + "/" + name;
+        // An empty one notes that there was none. A link counts even while its cold disk is away.
+        boolean standsForAFile = disk.exists(aside) && readableBytes(aside) != 0;
         disk.delete(path);
-        if (disk.sizeBytes(displaced() + "/" + name) > 0) {
-            disk.rename(displaced() + "/" + name, path);
+        if (standsForAFile) {
+            disk.rename(aside, path);
         }
     }
 
@@ -228,8 +236,54 @@ final class ShardFolder {
         return disk.exists(shard + "/copying");
     }
 
-    boolean hasSizeOf(FileRef file) {
-        return disk.sizeBytes(pathOf(file.name())) == file.sizeBytes();
+    /** It fails on an error that may pass. */
+    boolean hasSizeOf(FileRef file) throws IOException {
+        return readableBytes(pathOf(file.name())) == file.sizeBytes();
+    }
+
+    /** Whether there is nothing to read under that name, as when its cold disk is away. */
+    boolean lacks(FileRef file) throws IOException {
+        return readableBytes(pathOf(file.name())) < 0;
+    }
+
+    /**
+     * Removes an unvouched link to other bytes, which may be a sound file of another cluster that passes every check of a
+     * reader. One whose target is absent or unreadable stays: it may be the only way to the only copy.
+     */
+    Done dropForeignLink(FileRef file) throws IOException {
+        String path = pathOf(file.name());
+        if (disk.isUnvouched(path) && hasOtherBytes(file)) {
+            disk.delete(path);
+        }
+        return Done.DONE;
+    }
+
+    private boolean hasOtherBytes(FileRef file) throws IOException {
+        String path = pathOf(file.name());
+        long sizeBytes = readableBytes(path);
+        if (sizeBytes != file.sizeBytes()) {
+            return sizeBytes >= 0;
+        }
+        CRC32C crc = new CRC32C();
+        try {
+            for (long offset = 0; offset < sizeBytes; offset += FileCheck.PIECE_BYTES) {
+                disk.checksum(path, offset, (int) Math.min(FileCheck.PIECE_BYTES, sizeBytes - offset), crc);
+            }
+        } catch (UnreadableException | NoSuchFileException | AccessDeniedException _) {
+            return false;
+        }
+        return (int) crc.getValue() != file.crc32c();
+    }
+
+    private long readableBytes(String path) throws IOException {
+        try {
+            return disk.sizeBytes(path);
+        } catch (UncheckedIOException e) {
+            if (e.getCause() instanceof UnreadableException) {
+                return -1;
+            }
+            throw e.getCause();
+        }
     }
 
     /** The folder itself goes once the log has. What a replica never writes stays. */

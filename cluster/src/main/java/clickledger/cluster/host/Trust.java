@@ -147,12 +147,17 @@ final class Trust {
         }
     }
 
+    /** A start has put a damaged file right, which explains a failure at such a file. */
+    void repaired(String what) {
+        services.incidents().repaired();
+        services.mends().add(shard, Derived.DAMAGED_FILE, what);
+        failureIsUntold &= !(lastFailure instanceof DamagedFileException);
+    }
+
     /** Only now is it known that the replay got past what had failed. */
     void caughtUp() {
         if (failureIsUntold && lastFailure instanceof DamagedFileException damage) {
-            services.incidents().repaired();
-            services.mends()
-                    .add(shard, Derived.DAMAGED_FILE, damage.getMessage() + ", so it started again with a sound one");
+            repaired(damage.getMessage() + ", so it started again with a sound one");
         } else if (failureIsUntold) {
             services.mends().add(shard, Derived.MEMORY, "it failed with " + lastFailure + ", so it replayed its log");
         }

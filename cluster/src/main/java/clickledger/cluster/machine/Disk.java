@@ -3,6 +3,7 @@ package clickledger.cluster.machine;
 import clickledger.core.io.FileStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -76,7 +77,7 @@ public interface Disk {
     /** The names in a folder, sorted, or none if there is no such folder. The root is {@code ""}. */
     List<String> list(String folder) throws IOException;
 
-    /** Whether there is such a file or folder. */
+    /** Whether there is such a file, folder or link, wherever that leads. If it can't tell, it throws an {@link UncheckedIOException}. */
     boolean exists(String path);
 
     /** Whether the path leads to a file that someone else may have written, which must be read through before it is believed. */
@@ -87,7 +88,7 @@ public interface Disk {
     /** When a file was written, by the file system's clock. It is 0 if that is unknown, or the file has moved to a cold folder. */
     long writtenAtMs(String path);
 
-    /** The size of a file, or -1 if there is none. */
+    /** The size of a file or of the one that a link leads to, or -1 if there is none. It throws as {@link #exists} does. */
     long sizeBytes(String path);
 
     /** Deletes a file or a whole folder if it is there. That is durable on return, but a crash may leave part of a folder. */

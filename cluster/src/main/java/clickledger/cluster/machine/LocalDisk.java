@@ -197,7 +197,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public boolean exists(String path) {
-        return Files.exists(resolve(path));
+        return attributes(path).isPresent();
     }
 
     @Override
@@ -213,12 +213,18 @@ public final class LocalDisk implements Disk {
 
     @Override
     public long sizeBytes(String path) {
-        try {
-            BasicFileAttributes file = Files.readAttributes(resolve(path), BasicFileAttributes.class);
-            return file.isRegularFile() ? file.size() : -1;
-        } catch (IOException _) {
-            return -1;
+        BasicFileAttributes file = attributes(path).orElse(null);
+        if (file != null && file.isSymbolicLink()) {
+            try {
+                file = Files.readAttributes(resolve(path), BasicFileAttributes.class);
+            } catch (NoSuchFileException _) {
+                return -1;
+            } catch (IOException e) {
+                // A cold disk may stay so for long, and must not keep a replica from starting with copies.
+                throw new UncheckedIOException(new UnreadableException(describe(path), e.toString()));
+            }
         }
+        return file != null && file.isRegularFile() ? file.size() : -1;
     }
 
     @Override
@@ -248,6 +254,17 @@ public final class LocalDisk implements Disk {
     @Override
     public String describe(String path) {
         return resolve(path).toString();
+    }
+
+    private Optional<BasicFileAttributes> attributes(String path) {
+        try {
+            return Optional.of(
+                    reading(path, file -> Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS)));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /**

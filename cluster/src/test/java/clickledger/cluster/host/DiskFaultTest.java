@@ -147,18 +147,18 @@ class DiskFaultTest {
         }
     }
 
-    /** The missing old file shows whether anyone has looked. The scrubber is too slow to. */
+    /** The scrubber is too slow to find any of them. */
     @Test
-    void aDamagedRecentFileIsRepairedWithoutALookAtTheOldOnes() throws IOException {
+    void anAbsentOldFileIsFetchedSoonAfterAStartThatRepairsOnlyRecentOnes() throws IOException {
         try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
             Node node = cluster.node(2);
-            cluster.add(140 * NumberList.NUMBERS_PER_FILE, 0);
+            cluster.add(150 * NumberList.NUMBERS_PER_FILE, 0);
             await().until(() ->
-                    cluster.nodes.stream().allMatch(each -> Files.exists(each.shardFile("files/numbers-139"))));
+                    cluster.nodes.stream().allMatch(each -> Files.exists(each.shardFile("files/part-149.part"))));
             node.stop();
             Path foundByAStart = node.shardFile("files/numbers-100");
             Path foundByAReader = node.shardFile("files/numbers-0");
-            Files.delete(node.shardFile("files/numbers-1"));
+            Files.delete(node.shardFile("files/numbers-3"));
             Files.write(foundByAStart, new byte[1]);
             flipBit(foundByAReader, 5);
             node.settings.put("scrub.rate", "1k");
@@ -169,7 +169,24 @@ class DiskFaultTest {
             assertThatThrownBy(() -> node.read(false)).hasMessageContaining("damaged");
             await().until(() -> Files.mismatch(foundByAReader, cluster.node(1).shardFile("files/numbers-0")) < 0);
 
-            assertThat(node.shardFile("files/numbers-1")).doesNotExist();
+            await().until(() -> Files.exists(node.shardFile("files/numbers-3")));
+        }
+    }
+
+    @Test
+    void oldFilesThatGoWhileANodeRunsAreFetchedLongBeforeTheScrubberComesToThem() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3, 3)) {
+            Node node = cluster.node(2);
+            node.settings.put("scrub.rate", "1k");
+            cluster.nodes.forEach(Node::start);
+            cluster.add(20 * NumberList.NUMBERS_PER_FILE, 0);
+            await().until(() ->
+                    cluster.nodes.stream().allMatch(each -> Files.exists(each.shardFile("files/part-19.part"))));
+
+            Files.delete(node.shardFile("files/numbers-3"));
+            Files.delete(node.shardFile("files/numbers-1"));
+
+            await().until(() -> Files.exists(node.shardFile("files/numbers-3")));
         }
     }
 

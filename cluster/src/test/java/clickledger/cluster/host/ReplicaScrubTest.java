@@ -223,7 +223,7 @@ class ReplicaScrubTest {
 
     private void start() {
         run = new Run();
-        new ReplicaScrub(loop, folder, store, new Pacer(loop, RATE), run).start();
+        new ReplicaScrub(loop, folder, store, new Pacer(loop, RATE), run).start(List.of());
     }
 
     private FileStore files() {

@@ -2,10 +2,12 @@ package clickledger.cluster.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.io.FileStore;
 import clickledger.testkit.DiskTrace;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -116,6 +118,25 @@ class LocalDiskTest {
             new LocalDisk(root).checksum(path, 0, sizeBytes, crc);
             assertThat(crc.getValue()).as(path).isEqualTo(expected.getValue());
         }
+    }
+
+    @Test
+    void aLinkExistsThoughItsTargetIsAway() throws IOException {
+        Files.createSymbolicLink(root.resolve("link"), root.resolve("cold/away"));
+
+        assertThat(disk.exists("link")).isTrue();
+        assertThat(disk.sizeBytes("link")).isEqualTo(-1);
+        assertThat(disk.exists("none")).isFalse();
+    }
+
+    /** A loop of links is an error that even root meets. */
+    @Test
+    void anErrorIsNotTakenForAbsence() throws IOException {
+        Files.createSymbolicLink(root.resolve("loop"), root.resolve("loop"));
+
+        assertThatThrownBy(() -> disk.exists("loop/f")).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> disk.sizeBytes("loop/f")).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> disk.sizeBytes("loop")).hasCauseInstanceOf(UnreadableException.class);
     }
 
     @Test

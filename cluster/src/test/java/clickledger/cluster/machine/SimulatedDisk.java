@@ -103,6 +103,20 @@ public final class SimulatedDisk implements Disk {
         files.values().forEach(file -> file.unreadable = false);
     }
 
+    /** Makes the file a link into a cold disk that is not there, until it is replaced or {@link #bringTargetsBack}. */
+    public void takeTargetAway(String path) {
+        files.get(path).dangling = true;
+    }
+
+    public void bringTargetsBack() {
+        files.values().forEach(file -> file.dangling = false);
+    }
+
+    /** Makes the file a link to a name without a checksum. */
+    public void makeUnvouched(String path) {
+        files.get(path).unvouched = true;
+    }
+
     public void flipBit(String path, int offset, int bit) {
         files.get(path).flipBit(offset, bit);
     }
@@ -155,7 +169,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public Optional<byte[]> read(String path) throws IOException {
-        return exists(path) ? Optional.of(readUncached(path, 0, Integer.MAX_VALUE)) : Optional.empty();
+        return sizeBytes(path) >= 0 ? Optional.of(readUncached(path, 0, Integer.MAX_VALUE)) : Optional.empty();
     }
 
     @Override
@@ -288,6 +302,12 @@ public final class SimulatedDisk implements Disk {
         return files.containsKey(path) || !inside(path).isEmpty();
     }
 
+    @Override
+    public boolean isUnvouched(String path) {
+        SimulatedFile file = files.get(path);
+        return file != null && file.unvouched;
+    }
+
     /** Only the order is true. */
     @Override
     public long writtenAtMs(String path) {
@@ -299,7 +319,7 @@ public final class SimulatedDisk implements Disk {
     public long sizeBytes(String path) {
         requirePower();
         SimulatedFile file = files.get(path);
-        return file == null ? -1 : file.size;
+        return file == null || file.dangling ? -1 : file.size;
     }
 
     @Override
@@ -343,7 +363,7 @@ public final class SimulatedDisk implements Disk {
     private SimulatedFile existing(String path) throws IOException {
         requirePower();
         SimulatedFile file = files.get(path);
-        if (file == null) {
+        if (file == null || file.dangling) {
             throw new NoSuchFileException(path);
         }
         return file;
@@ -374,7 +394,8 @@ public final class SimulatedDisk implements Disk {
         onStep.accept(what);
     }
 
-    private void mayFail() throws IOException {
+    /** Fails at the rate of passing errors. Checkers ask {@link #exists} and {@link #sizeBytes} too, so those don't call it. */
+    public void mayFail() throws IOException {
         requirePower();
         if (happens(passingErrorRate)) {
             throw new IOException("Too many open files");

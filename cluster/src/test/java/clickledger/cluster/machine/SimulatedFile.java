@@ -13,6 +13,11 @@ final class SimulatedFile {
     /** Whether a bad sector makes every read fail. */
     boolean unreadable;
 
+    /** Whether it is a link whose target is away. */
+    boolean dangling;
+
+    boolean unvouched;
+
     long serial;
 
     /** A name under which every read fails, or null. */
@@ -40,6 +45,8 @@ final class SimulatedFile {
     SimulatedFile copy() {
         SimulatedFile copy = new SimulatedFile(bytes);
         copy.size = size;
+        copy.dangling = dangling;
+        copy.unvouched = unvouched;
         copy.sync();
         copy.shared = true;
         shared = true;

@@ -124,6 +124,11 @@ public final class ClickShard implements Replica {
     }
 
     @Override
+    public List<String> overdueFiles() {
+        return state.archive.overdueCarriedFiles();
+    }
+
+    @Override
     public void leadershipChanged(boolean leading) {
         state.machine.sums().lead(leading);
         leader.lead(leading);

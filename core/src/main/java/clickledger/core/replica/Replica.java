@@ -56,6 +56,11 @@ public interface Replica {
         return false;
     }
 
+    /** The names of such files that it has long tried to fetch in vain. It goes on trying when it no longer awaits them. For any thread. */
+    default List<String> overdueFiles() {
+        return List.of();
+    }
+
     /** Called with true once this replica leads and has applied every entry of earlier terms. */
     void leadershipChanged(boolean leading);
 

@@ -98,7 +98,8 @@ public final class Disk {
         }
     }
 
-    private Stream<FileRef> checkpointedFiles() {
+    /** It throws if a part is damaged. */
+    public Stream<FileRef> checkpointedFiles() {
         return checkpointedFiles(new HashMap<>());
     }
 

@@ -42,6 +42,9 @@ public enum Invariant {
     /** A durable checkpoint's files are all there, unchanged. */
     CHECKPOINT_IS_WHOLE,
 
+    /** A node that has started, and in which the status finds no fault, has all its cold files. */
+    HEALTHY_IS_WHOLE,
+
     /** Every snapshot has all its files, also after a power cut, and a finished backup leaves none that no snapshot needs. */
     BACKUP_IS_WHOLE,
     /** A node honours a new token and no revoked one once it has been told or has had time to ask, and a restart revives none. */

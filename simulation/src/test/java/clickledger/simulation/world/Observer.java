@@ -74,6 +74,11 @@ final class Observer implements Replica {
     }
 
     @Override
+    public List<String> overdueFiles() {
+        return replica.overdueFiles();
+    }
+
+    @Override
     public boolean isCongested() {
         return replica.isCongested() || program.node().appliesLate();
     }

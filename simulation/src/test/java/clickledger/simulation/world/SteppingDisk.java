@@ -6,6 +6,8 @@ import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.ShardId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,7 @@ import java.util.stream.Collectors;
 
 /** A disk as one program sees it. Each change is a step at which the node may crash, and none may break a durable checkpoint. */
 final class SteppingDisk {
-    private final Disk disk;
+    private final SimulatedDisk disk;
     private final Program program;
 
     /** What each shard's durable checkpoint names, by name. */
@@ -22,7 +24,7 @@ final class SteppingDisk {
 
     private final Map<ShardId, Map<FileRef, List<FileRef>>> parts = new HashMap<>();
 
-    private SteppingDisk(Disk disk, Program program) {
+    private SteppingDisk(SimulatedDisk disk, Program program) {
         this.disk = disk;
         this.program = program;
     }
@@ -36,6 +38,13 @@ final class SteppingDisk {
         program.checkAlive();
         if (method.equals("freeBytes")) {
             return program.node().diskLow() ? 0L : call.get();
+        }
+        if (method.equals("exists") || method.equals("sizeBytes")) {
+            try {
+                disk.mayFail();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
         if (method.equals("delete") && ((String) arguments[0]).endsWith("/log") && disk.exists((String) arguments[0])) {
             // A crash may leave half of a removed replica's log.

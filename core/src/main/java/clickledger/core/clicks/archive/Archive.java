@@ -92,6 +92,11 @@ public final class Archive {
         return carried.isAwaiting();
     }
 
+    /** For any thread. */
+    public List<String> overdueCarriedFiles() {
+        return carried.overdue();
+    }
+
     public void leadershipChanged(boolean leading) {
         if (lister != null) {
             lister.stop();

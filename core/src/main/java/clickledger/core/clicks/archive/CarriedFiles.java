@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,9 @@ public final class CarriedFiles {
     /** A file may be lost for good. Waiting longer would only keep the log from being trimmed. */
     private static final long PATIENCE_MS = 600_000;
 
+    /** After so many failed tries, operators are told. */
+    private static final int TRIES_UNTIL_OVERDUE = 20;
+
     private final ReplicaContext context;
     private final Runnable afterEach;
 
@@ -53,6 +57,8 @@ public final class CarriedFiles {
     private final Set<FileRef> held = new HashSet<>();
     private final Map<FileRef, CompletableFuture<Done>> copying = new HashMap<>();
     private final Map<FileRef, CompletableFuture<Done>> awaited = new ConcurrentHashMap<>();
+
+    private final Set<FileRef> overdue = ConcurrentHashMap.newKeySet();
 
     /** @param afterEach runs whenever a listed file has arrived */
     CarriedFiles(ReplicaContext context, ArchiveState state, Runnable afterEach) {
@@ -80,7 +86,9 @@ public final class CarriedFiles {
             if (!listed.contains(carried)) {
                 listed.add(carried);
             }
-            if (!held.contains(file) && awaited.putIfAbsent(file, new CompletableFuture<>()) == null) {
+            if (!held.contains(file)
+                    && !overdue.contains(file)
+                    && awaited.putIfAbsent(file, new CompletableFuture<>()) == null) {
                 long endMs = context.loop().elapsedMs() + PATIENCE_MS;
                 context.loop().execute(() -> obtain(file, context.node(), 0, endMs));
             }
@@ -90,6 +98,11 @@ public final class CarriedFiles {
     /** For any thread. */
     boolean isAwaiting() {
         return !awaited.isEmpty();
+    }
+
+    /** For any thread. */
+    List<String> overdue() {
+        return overdue.stream().map(FileRef::name).toList();
     }
 
     /** All that are listed by now, once they are on this disk or given up. */
@@ -119,24 +132,38 @@ public final class CarriedFiles {
         listed.removeIf(carried -> carried.segment() < endSegment);
     }
 
-    /** It looks on its own disk first, where a replay finds the file, and then asks the others in turn. */
+    /** It looks on its own disk first, where a replay finds the file, and then asks the voters in turn until one has it. */
     private void obtain(FileRef file, int node, int tries, long endMs) {
         context.loop().whenDone(copy(file, node), (_, failure) -> {
-            if (failure != null && context.loop().elapsedMs() < endMs) {
-                List<Integer> peers = Backfill.peers(context);
-                int next = peers.isEmpty() ? context.node() : peers.get(tries % peers.size());
-                context.loop().schedule(tries == 0 ? 0 : PAUSE_MS, () -> obtain(file, next, tries + 1, endMs));
+            if (failure == null) {
+                overdue.remove(file);
+                stopAwaiting(file);
                 return;
             }
-            if (failure != null) {
-                LOG.error("{}: no replica gives {}, which is left to the scrubber", context.shard(), file.name());
+            boolean late = context.loop().elapsedMs() >= endMs;
+            if (late || tries >= TRIES_UNTIL_OVERDUE) {
+                overdue.add(file);
             }
-            CompletableFuture<Done> arrival = awaited.remove(file);
-            if (arrival != null) {
-                arrival.complete(Done.DONE);
+            if (late && awaited.containsKey(file)) {
+                LOG.error("{}: no replica gives {}, so it goes on without it for now", context.shard(), file.name());
+                stopAwaiting(file);
             }
-            afterEach.run();
+            // The scrubber or an operator may have brought it here meanwhile.
+            List<Integer> nodes = Stream.concat(Backfill.peers(context).stream(), Stream.of(context.node()))
+                    .toList();
+            context.loop()
+                    .schedule(
+                            tries == 0 ? 0 : PAUSE_MS,
+                            () -> obtain(file, nodes.get(tries % nodes.size()), tries + 1, endMs));
         });
+    }
+
+    private void stopAwaiting(FileRef file) {
+        CompletableFuture<Done> arrival = awaited.remove(file);
+        if (arrival != null) {
+            arrival.complete(Done.DONE);
+        }
+        afterEach.run();
     }
 
     /** A copy that outlasts its request goes on, and the next request joins it. */

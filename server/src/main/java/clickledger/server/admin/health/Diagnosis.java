@@ -130,9 +130,12 @@ final class Diagnosis {
         host.halts()
                 .forEach(halt -> problems.add(node + " can't run " + halt.shard()
                         + ", and no replica in reach has a state for it to copy: " + halt.reason()));
+        if (host.checksFiles()) {
+            problems.add(node + " is still checking that all its old files are there");
+        }
         List<String> damaged = host.damagedFiles();
         if (!damaged.isEmpty()) {
-            problems.add(node + " has damaged files that no replica in reach can repair: "
+            problems.add(node + " has missing or damaged files that no other replica has given yet: "
                     + listed(damaged.subList(0, Math.min(MAX_NAMED_FILES, damaged.size())))
                     + (damaged.size() > MAX_NAMED_FILES ? " and more" : ""));
         }

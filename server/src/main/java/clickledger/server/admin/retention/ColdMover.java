@@ -15,6 +15,7 @@ import clickledger.storage.disk.ColdFolder;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -137,7 +138,9 @@ final class ColdMover {
     private List<FileRef> filesOfDay(ShardId shard, String name) throws IOException {
         Path part = host.file(shard, name);
         try {
-            return Files.exists(part) ? CheckpointPart.namedIn(name, Files.readAllBytes(part)) : List.of();
+            return CheckpointPart.namedIn(name, Files.readAllBytes(part));
+        } catch (NoSuchFileException _) {
+            return List.of();
         } catch (DamagedFileException | AccessDeniedException _) {
             host.reportDamage(shard, name);
             return List.of();

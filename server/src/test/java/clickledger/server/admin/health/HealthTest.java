@@ -47,7 +47,9 @@ class HealthTest {
             nodes.add(node(i + 1, State.READY, i == 0));
             clicks.put(ShardId.click(i), click(NOW_MS - 500, null));
             ledgers.put(ShardId.ledger(i), ledger(12_000, 500));
-            hosts.put(i + 1, new HostReport(50L << 30, 1L << 30, false, true, 2, 1, List.of(), List.of(), List.of()));
+            hosts.put(
+                    i + 1,
+                    new HostReport(50L << 30, 1L << 30, false, true, 2, 1, List.of(), List.of(), List.of(), false));
             gateways.put(i + 1, new GatewayReport(70, false));
         }
     }
@@ -133,12 +135,22 @@ class HealthTest {
         hosts.put(
                 2,
                 new HostReport(
-                        900L << 20, 1L << 30, true, false, 0, 0, List.of("click-0/a.parquet"), List.of(), List.of()));
+                        900L << 20,
+                        1L << 30,
+                        true,
+                        false,
+                        0,
+                        0,
+                        List.of("click-0/a.parquet"),
+                        List.of(),
+                        List.of(),
+                        true));
         assertThat(problems())
                 .containsExactly(
                         "replicated: node 2 has 900 MiB of disk left, and disk.reserve is 1024 MiB",
                         "replicated: node 2 can't lead, because its clock is more than 2 s from the others'",
-                        "replicated: node 2 has damaged files that no replica in reach can repair: click-0/a.parquet");
+                        "replicated: node 2 is still checking that all its old files are there",
+                        "replicated: node 2 has missing or damaged files that no other replica has given yet: click-0/a.parquet");
     }
 
     @Test
@@ -192,7 +204,7 @@ class HealthTest {
                         recently.minus(Duration.ofDays(8)).toEpochMilli(),
                         "old"),
                 new HostReport.Mended(ShardId.ledger(1), "roll_up", 2, recently.toEpochMilli(), "new"));
-        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), mends, List.of()));
+        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), mends, List.of(), false));
         assertThat(health().mends()).containsExactly(new Health.Mend("ledger-1", 3, "roll_up", 2, recently, "new"));
         assertThat(problems()).isEmpty();
     }
@@ -201,7 +213,7 @@ class HealthTest {
     void aHaltedReplicaIsNamedWithItsReason() {
         List<HostReport.Halt> halts =
                 List.of(new HostReport.Halt(ShardId.ledger(1), "it cannot decode its checkpoint"));
-        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), List.of(), halts));
+        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), List.of(), halts, false));
         assertThat(problems())
                 .containsExactly(
                         "replicated: node 3 can't run ledger-1, and no replica in reach has a state for it to copy: it cannot decode its checkpoint");

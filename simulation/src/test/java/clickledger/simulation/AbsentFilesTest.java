@@ -1,0 +1,231 @@
+package clickledger.simulation;
+
+import static clickledger.simulation.DiskFaults.isHealthy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.host.HostReport;
+import clickledger.cluster.host.NumberList;
+import clickledger.core.io.FileStore;
+import clickledger.core.replica.Derived;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Member;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A shard of 100 days, of which a start checks the last 64, whose files are absent here or there. */
+class AbsentFilesTest {
+    private static final ShardId SHARD = ShardId.click(0);
+    private static final int FILES = 200;
+    private static final int NUMBERS = 10 * FILES;
+
+    /** Those with odd numbers are named by parts, as a day's archive files are. */
+    private static final List<String> COLD = days(90);
+
+    private static final List<String> OLD = days(30);
+
+    private Scheduler scheduler;
+    private World world;
+    private Inspector inspector;
+    private Node first;
+    private Node third;
+
+    @BeforeEach
+    void writeTheDaysOnThreeNodes() {
+        writeTheDays(3);
+    }
+
+    @Test
+    void aNodeWithANewColdDiskThatStartsBeforeTheOthersIsReadyOnlyWithItsFiles() {
+        world.nodes().forEach(Node::crash);
+        COLD.forEach(first.dataDisk()::takeTargetAway);
+        first.start();
+        scheduler.runFor(5000);
+        world.nodes().forEach(Node::start);
+
+        await(first::ready);
+
+        assertThat(replica(first).disk().isWhole()).isTrue();
+    }
+
+    @Test
+    void aNodeWhoseColdDiskHeldOnlyOldDaysIsReadyOnlyWithItsFiles() {
+        first.crash();
+        OLD.forEach(first.dataDisk()::takeTargetAway);
+        first.start();
+
+        await(first::ready);
+
+        assertThat(replica(first).disk().isWhole()).isTrue();
+    }
+
+    @Test
+    void aNodeThatLacksOneOldDayIsHealthyOnlyOnceItHasIt() {
+        first.crash();
+        first.dataDisk().takeTargetAway(OLD.get(1));
+        first.setDiskSlow(true);
+        first.start();
+
+        await(() -> isHealthy(first));
+
+        assertThat(replica(first).disk().isWhole()).isTrue();
+    }
+
+    @Test
+    void linksWithoutAChecksumOutliveAStartWithoutTheColdDisk() {
+        for (Node node : world.nodes()) {
+            node.crash();
+            COLD.forEach(node.dataDisk()::makeUnvouched);
+            COLD.forEach(node.dataDisk()::takeTargetAway);
+        }
+        world.nodes().forEach(Node::start);
+        await(() -> world.nodes().stream().allMatch(Node::ready));
+        assertThat(scheduler.runUntil(() -> world.nodes().stream().anyMatch(DiskFaults::isHealthy), 30_000))
+                .isFalse();
+
+        world.nodes().forEach(node -> node.dataDisk().bringTargetsBack());
+
+        await(() -> world.nodes().stream().allMatch(DiskFaults::isHealthy));
+        assertThat(inspector.ask(SHARD, new NumberList.Read(true)).all()).hasSize(NUMBERS);
+    }
+
+    @Test
+    void aLinkWithoutAChecksumThatLeadsToOtherBytesIsDropped() {
+        String path = COLD.getLast();
+        for (Node node : world.nodes()) {
+            node.crash();
+            node.dataDisk().makeUnvouched(path);
+            node.dataDisk().flipBit(path);
+        }
+        world.nodes().forEach(Node::start);
+
+        await(first::ready);
+
+        assertThat(first.dataDisk().exists(path)).isFalse();
+    }
+
+    @Test
+    void linksOutliveTheCopyOfACheckpointWhileTheColdDiskIsAway() {
+        third.crash();
+        for (int number = NUMBERS; number < NUMBERS + 100; number++) {
+            inspector.ask(SHARD, new NumberList.Add(number, 1000));
+        }
+        scheduler.runFor(3000);
+        world.nodes().forEach(node -> COLD.forEach(node.dataDisk()::takeTargetAway));
+        third.start();
+        await(third::ready);
+
+        assertThat(COLD).allMatch(third.dataDisk()::exists);
+    }
+
+    @Test
+    void aLinkThatACopySetAsideComesBackThoughItsTargetIsAway() throws IOException {
+        String path = COLD.getLast();
+        world.nodes().forEach(Node::crash);
+        first.start();
+        first.dataDisk().takeTargetAway(path);
+        first.dataDisk().replace(SHARD + "/copying", new byte[] {1});
+        first.dataDisk().rename(SHARD + "/checkpoint", SHARD + "/displaced/own.checkpoint");
+        first.dataDisk().rename(path, path.replace("/files/", "/displaced/"));
+
+        await(() -> !first.dataDisk().exists(SHARD + "/copying"));
+
+        assertThat(first.dataDisk().exists(path)).isTrue();
+    }
+
+    @Test
+    void aNewReplicaServesWithoutAFileThatIsDamagedOnAllTheOthersAndNamesIt() throws IOException {
+        String path = OLD.get(1);
+        byte[] sound = first.dataDisk().peek(path);
+        first.dataDisk().flipBit(path);
+        world.node(2).dataDisk().flipBit(path);
+        emptyTheThirdDisk();
+
+        await(third::ready);
+
+        assertThat(third.report().damagedFiles()).containsExactly(path.replace("/files", ""));
+        first.crash();
+        inspector.ask(SHARD, new NumberList.Add(NUMBERS, 0));
+
+        world.node(2).dataDisk().replace(path, sound);
+        await(() -> isHealthy(third));
+        assertThat(replica(third).disk().isWhole()).isTrue();
+    }
+
+    @Test
+    void aNewReplicaWaitsForAVoterThatMayHaveTheFileButNotForEver() {
+        String path = OLD.get(1);
+        writeTheDays(5);
+        List.of(1, 2, 4).forEach(id -> world.node(id).dataDisk().flipBit(path));
+        world.node(5).crash();
+        emptyTheThirdDisk();
+        BooleanSupplier hasCopied = () -> third.dataDisk().exists(SHARD + "/checkpoint");
+
+        assertThat(scheduler.runUntil(hasCopied, 300_000)).isFalse();
+        assertThat(scheduler.runUntil(hasCopied, 400_000)).isTrue();
+    }
+
+    @Test
+    void aFileThatAStartRepairsIsReported() throws IOException {
+        first.crash();
+        first.start();
+        first.dataDisk().replace(COLD.getLast(), new byte[3]);
+
+        await(() -> isHealthy(first));
+
+        assertThat(first.report().repairedFiles()).isOne();
+        assertThat(first.report().mends()).map(HostReport.Mended::kind).containsExactly(Derived.DAMAGED_FILE.label());
+    }
+
+    @Test
+    void aCheckpointThatAStartReplacesIsReported() {
+        first.crash();
+        first.dataDisk().flipBit(SHARD + "/checkpoint");
+        first.start();
+
+        await(() -> isHealthy(first));
+
+        assertThat(first.report().repairedFiles()).isOne();
+    }
+
+    private void writeTheDays(int nodes) {
+        scheduler = new Scheduler(1);
+        world = Product.worldOfLists(
+                scheduler,
+                nodes,
+                (context, checkpoint) -> new NumberList(context, checkpoint, false, FileStore.ARCHIVE_SUFFIX));
+        inspector = new Inspector(world);
+        first = world.node(1);
+        third = world.node(3);
+        for (int number = 0; number < NUMBERS; number++) {
+            inspector.ask(SHARD, new NumberList.Add(number, 0));
+        }
+        scheduler.runFor(3000);
+        world.nodes().forEach(Node::expectDamage);
+    }
+
+    private void emptyTheThirdDisk() {
+        third.mount(third.newDisk(), third.configDisk());
+        third.start();
+    }
+
+    private Member replica(Node node) {
+        return world.group(SHARD).on(node.id());
+    }
+
+    private void await(BooleanSupplier condition) {
+        assertThat(scheduler.runUntil(condition, 600_000)).isTrue();
+    }
+
+    private static List<String> days(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(day -> SHARD + "/files/numbers-" + (2 * day + 1) + FileStore.ARCHIVE_SUFFIX)
+                .toList();
+    }
+}
