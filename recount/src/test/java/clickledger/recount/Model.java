@@ -56,6 +56,7 @@ final class Model {
     private final Map<String, List<Click>> clicks = new HashMap<>();
     private final Map<String, List<Open>> verdicts = new HashMap<>();
     private final Map<LocalDate, Map<Window, Sums>> billed = new HashMap<>();
+    private final Map<LocalDate, List<Attempt>> changedClicks = new HashMap<>();
     private final Map<LocalDate, Counts> counts = new HashMap<>();
 
     private final Map<LocalDate, List<Long>> duplicates = new HashMap<>();
@@ -84,6 +85,15 @@ final class Model {
         Map<Window, Sums> windows = new HashMap<>(billed.getOrDefault(period, Map.of()));
         windows.values().removeIf(new Sums(0, 0, 0)::equals);
         return windows;
+    }
+
+    List<Attempt> clicks() {
+        return clicks.values().stream().flatMap(List::stream).map(click -> click.attempt).toList();
+    }
+
+    /** Those that the period bills, credits or bills again. */
+    List<Attempt> changedClicks(LocalDate period) {
+        return changedClicks.getOrDefault(period, List.of());
     }
 
     /** How many voids were rejected for being as near to one click as to another. */
@@ -257,6 +267,7 @@ final class Model {
     }
 
     private void bill(Attempt click, long stampMs, int clicksDelta, int voidedDelta) {
+        changedClicks.computeIfAbsent(billingPeriod(click, stampMs), _ -> new ArrayList<>()).add(click);
         billed.computeIfAbsent(billingPeriod(click, stampMs), _ -> new HashMap<>())
                 .merge(
                         new Window(click.advertiserId(), click.adId(), click.eventTimeMs() / 60_000 * 60_000),

@@ -91,7 +91,7 @@ class RecountPropertyTest {
             recount.advance(_ -> manifest, Long.MAX_VALUE);
             assertFindings(recount, model, period);
             assertBills(recount, model.windows(period), borders);
-            assertThat(totalByTheManual(recount.filesRead().keySet(), borders)).isEqualTo(total(model, period));
+            ManualSql.assertFollows(model, period, borders, folder, recount.filesRead().keySet());
         }
     }
 
@@ -154,7 +154,7 @@ class RecountPropertyTest {
             assertBills(audit, model.windows(period), borders);
         }
         carried.values().forEach(file -> exported.add(file.name()));
-        assertThat(totalByTheManual(exported, borders)).isEqualTo(total(model, period));
+        ManualSql.assertFollows(model, period, borders, folder, exported);
     }
 
     private static void assertFindings(PeriodRecount recount, Model model, LocalDate period) {
@@ -183,37 +183,6 @@ class RecountPropertyTest {
         }
         log.sort(Comparator.comparingLong(Row::stampMs));
         return log;
-    }
-
-    private static Sums total(Model model, LocalDate period) {
-        return model.windows(period).values().stream()
-                .map(sums -> new Sums(sums.clicks(), 0, sums.costMicros()))
-                .reduce(new Sums(0, 0, 0), Sums::plus);
-    }
-
-    /** Runs the SQL of docs/audit.md on no more files than an export would hold. */
-    private Sums totalByTheManual(Set<String> filesRead, PeriodBorders borders) throws IOException {
-        Path export = folder.resolve("export");
-        Path shard = Files.createDirectories(export.resolve("click-0"));
-        for (String name : filesRead) {
-            Files.copy(folder.resolve(name), shard.resolve(name));
-        }
-        Files.writeString(
-                export.resolve("seal.json"),
-                "{\"start_ms\": %d, \"end_ms\": %d, \"cut_ms\": %d}"
-                        .formatted(borders.startMs(), borders.endMs(), borders.cutMs()));
-        List<Sums> totals = new ArrayList<>();
-        try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
-            for (SegmentFiles.Kind kind : SegmentFiles.Kind.values()) {
-                database.execute(
-                        "COPY " + kind.noRows() + " TO " + Database.literal(shard.resolve(kind.label() + ".parquet")));
-            }
-            database.execute("SET file_search_path = " + Database.literal(export));
-            database.query(
-                    Files.readString(Path.of("../docs/audit.md")).replaceAll("(?s).*```sql(.*?)```.*", "$1"),
-                    row -> totals.add(new Sums(row.getLong(1), 0, row.getLong(2))));
-        }
-        return totals.getFirst();
     }
 
     private static void assertBills(PeriodRecount recount, Map<Window, Sums> expected, PeriodBorders borders) {
