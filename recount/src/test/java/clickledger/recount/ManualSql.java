@@ -23,7 +23,8 @@ final class ManualSql {
 
     private ManualSql() {}
 
-    static void assertFollows(Model model, LocalDate period, PeriodBorders borders, Path folder, Collection<String> files)
+    static void assertFollows(
+            Model model, LocalDate period, PeriodBorders borders, Path folder, Collection<String> files)
             throws IOException {
         try (Database database = new Database(TestArchive.LIMITS, folder.resolve("spill"))) {
             export(database, borders, folder, files);
@@ -50,9 +51,12 @@ final class ManualSql {
                     .map(folder::resolve)
                     .toList();
             for (int shard = 0; shard < SHIFTS.size() && !own.isEmpty(); shard++) {
-                Path file = Files.createDirectories(export.resolve("click-" + shard)).resolve(name);
-                database.execute("COPY (SELECT * REPLACE ('%d' || click_id AS click_id, position + %d AS position) FROM %s) TO %s"
-                        .formatted(shard, SHIFTS.get(shard), Database.parquet(own, true), Database.literal(file)));
+                Path file = Files.createDirectories(export.resolve("click-" + shard))
+                        .resolve(name);
+                database.execute(
+                        "COPY (SELECT * REPLACE ('%d' || click_id AS click_id, position + %d AS position) FROM %s) TO %s"
+                                .formatted(
+                                        shard, SHIFTS.get(shard), Database.parquet(own, true), Database.literal(file)));
             }
         }
         Files.writeString(

@@ -88,7 +88,10 @@ final class Model {
     }
 
     List<Attempt> clicks() {
-        return clicks.values().stream().flatMap(List::stream).map(click -> click.attempt).toList();
+        return clicks.values().stream()
+                .flatMap(List::stream)
+                .map(click -> click.attempt)
+                .toList();
     }
 
     /** Those that the period bills, credits or bills again. */
@@ -267,7 +270,9 @@ final class Model {
     }
 
     private void bill(Attempt click, long stampMs, int clicksDelta, int voidedDelta) {
-        changedClicks.computeIfAbsent(billingPeriod(click, stampMs), _ -> new ArrayList<>()).add(click);
+        changedClicks
+                .computeIfAbsent(billingPeriod(click, stampMs), _ -> new ArrayList<>())
+                .add(click);
         billed.computeIfAbsent(billingPeriod(click, stampMs), _ -> new HashMap<>())
                 .merge(
                         new Window(click.advertiserId(), click.adId(), click.eventTimeMs() / 60_000 * 60_000),

@@ -91,7 +91,8 @@ class RecountPropertyTest {
             recount.advance(_ -> manifest, Long.MAX_VALUE);
             assertFindings(recount, model, period);
             assertBills(recount, model.windows(period), borders);
-            ManualSql.assertFollows(model, period, borders, folder, recount.filesRead().keySet());
+            ManualSql.assertFollows(
+                    model, period, borders, folder, recount.filesRead().keySet());
         }
     }
 

@@ -2,6 +2,7 @@ package clickledger.core.mending;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import clickledger.core.clicks.ids.ExpiredRows;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.Rejudged;
@@ -10,7 +11,9 @@ import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
@@ -38,6 +41,7 @@ final class HistoryMender {
     private final Billed billed;
     private final CheckSteps steps;
     private final VerdictPages pages;
+    private boolean judgedAll = true;
 
     HistoryMender(ReplicaContext context, Mendable shard, Billed billed) {
         this.context = context;
@@ -50,6 +54,11 @@ final class HistoryMender {
     /** Completes once this replica has applied the new histories. */
     CompletableFuture<Done> mend(List<String> clickIds) {
         return mend(clickIds, TRIES);
+    }
+
+    /** False once it has left an id as it is because rows that bear on it have left the index. */
+    boolean judgedAll() {
+        return judgedAll;
     }
 
     private CompletableFuture<Done> mend(List<String> clickIds, int triesLeft) {
@@ -74,7 +83,9 @@ final class HistoryMender {
             return gather(wanted, scannedTo, moment.now().position(), rows)
                     .thenCompose(_ -> rows.size() > MAX_VERDICTS
                             ? mendByHalves(clickIds, rows, triesLeft)
-                            : steps.read(() -> moment.differing(rows))
+                            : steps.read(() -> moment.judge(rows))
+                                    .thenCompose(judgement ->
+                                            sure(judgement, moment.rows().expired()))
                                     .thenCompose(right -> store(right, moment.now()))
                                     .thenCompose(outdated -> mend(outdated, triesLeft - 1)));
         });
@@ -90,6 +101,39 @@ final class HistoryMender {
             }
             return completedFuture(Done.DONE);
         });
+    }
+
+    /** A history tells only so many verdicts, and for so long. Only the archive can show that a draft lacks none. */
+    private CompletableFuture<List<Rejudged>> sure(Rejudging.Judgement judgement, ExpiredRows archive) {
+        judgedAll &= judgement.unknown().isEmpty();
+        Map<String, Rejudging.Draft> drafts = new LinkedHashMap<>();
+        judgement.differing().forEach(draft -> drafts.put(draft.history().clickId(), draft));
+        if (drafts.isEmpty()) {
+            return completedFuture(List.of());
+        }
+        long sinceMs = drafts.values().stream()
+                .mapToLong(Rejudging.Draft::sinceMs)
+                .min()
+                .orElseThrow();
+        return steps.read(() -> archive.verdictsSince(sinceMs))
+                .thenCompose(older -> steps.repeat(() -> drafts.isEmpty() || !older.hasNext()
+                        ? completedFuture(false)
+                        : steps.read(older::next).thenApply(page -> {
+                            page.forEach(row -> dropIfItLacks(row, drafts));
+                            return true;
+                        })))
+                .thenApply(_ ->
+                        drafts.values().stream().map(Rejudging.Draft::history).toList());
+    }
+
+    private void dropIfItLacks(VerdictRow row, Map<String, Rejudging.Draft> drafts) {
+        Rejudging.Draft draft = drafts.get(row.verdict().clickId());
+        if (draft != null
+                && row.stampMs() >= draft.sinceMs()
+                && !draft.positions().contains(row.position())) {
+            drafts.remove(row.verdict().clickId());
+            judgedAll = false;
+        }
     }
 
     private CompletableFuture<Done> mendByHalves(List<String> clickIds, List<VerdictRow> tooMany, int triesLeft) {

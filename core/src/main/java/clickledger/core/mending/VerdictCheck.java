@@ -49,9 +49,9 @@ final class VerdictCheck {
     CompletableFuture<Boolean> run(long recounted, boolean clicksChanged) {
         return (clicksChanged ? completedFuture(false) : agrees(recounted))
                 .thenCompose(agrees -> agrees ? completedFuture(true) : mend(Rejudging::suspects, recounted))
-                .thenCompose(agrees -> agrees || !digest.isWhole()
-                        ? completedFuture(true)
-                        : mend((_, rows) -> idsOf(rows), recounted));
+                .thenCompose(agrees ->
+                        agrees || !digest.isWhole() ? completedFuture(true) : mend((_, rows) -> idsOf(rows), recounted))
+                .thenApply(agrees -> agrees || !mender.judgedAll());
     }
 
     private CompletableFuture<Boolean> agrees(long recounted) {

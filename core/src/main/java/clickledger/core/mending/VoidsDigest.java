@@ -6,6 +6,7 @@ import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.ToldVerdict;
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.ledger.WindowDigest;
+import clickledger.core.model.ClickRules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,9 +34,11 @@ record VoidsDigest(long sum, boolean isSound, boolean isWhole) {
                     && row.verdict().rulesVersion() > 1
                     && story.lacks(row.position());
         }
+        // A void reaches back to its click, and a retraction to its void.
+        long oldestChangedMs = billed.firstStampMs() - 2 * ClickRules.VERDICT_REACH_MS;
         return new VoidsDigest(
                 sum,
-                !lost && read.values().stream().allMatch(story -> story.isCutShort() || story.addsUp()),
+                !lost && read.values().stream().allMatch(story -> story.isCutShort() || story.addsUp(oldestChangedMs)),
                 read.values().stream().noneMatch(VerdictStory::isCutShort));
     }
 
@@ -60,7 +63,10 @@ record VoidsDigest(long sum, boolean isSound, boolean isWhole) {
 
     private static long flips(VerdictStory story, long position, Billed billed) {
         long sum = 0;
-        for (Charge click : story.clicks()) {
+        // Of a click that 0.2.0 had reinstated only the event time is told. A later void tells the whole click.
+        Map<Long, Charge> clicks = new HashMap<>();
+        story.clicks().forEach(click -> clicks.put(click.eventTimeMs(), click));
+        for (Charge click : clicks.values()) {
             for (VerdictStory.Flip flip : story.flips(click.eventTimeMs(), null)) {
                 if (flip.verdictPosition() == position && billed.has(flip.at().stampMs(), click.eventTimeMs())) {
                     long voided = flip.voids() ? 1 : -1;

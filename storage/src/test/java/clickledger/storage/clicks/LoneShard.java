@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -54,6 +55,9 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
 
     /** While set, proposals get this in place of an outcome and are not stored. */
     CompletableFuture<Object> proposalResult;
+
+    /** Answers what it asks of any leader but a ledger shard's. */
+    Function<Request<?>, CompletableFuture<?>> leaders = _ -> noPeer();
 
     Checkpoint checkpoint;
 
@@ -213,8 +217,11 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     @Override
     @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
+        if (!(request instanceof DeliverBatches batches)) {
+            return (CompletableFuture<R>) leaders.apply(request);
+        }
         return CompletableFuture.supplyAsync(
-                () -> (R) ledgers.get(shard.index()).take((DeliverBatches) request), loop);
+                () -> (R) ledgers.get(shard.index()).take(batches), loop);
     }
 
     @Override

@@ -6,6 +6,8 @@ import clickledger.core.model.ItemStatus;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -61,6 +63,31 @@ public record ExpiredRows(ArchivedRows archive, long endSegment) {
             found.put(position, segment.verdictAt(position));
         }
         return found;
+    }
+
+    /** The verdicts of the segments that end at or after a stamp. Each page is one read, and may be empty. */
+    public Iterator<List<VerdictRow>> verdictsSince(long stampMs) {
+        return new Iterator<>() {
+            private long number = first(span -> span.lastStampMs() >= stampMs);
+            private long position;
+
+            @Override
+            public boolean hasNext() {
+                return number < endSegment;
+            }
+
+            @Override
+            public List<VerdictRow> next() {
+                ArchivedRows.Reader segment = archive.open(number);
+                long endPosition = segment.span().endPosition();
+                RowSearch.Found<VerdictRow> page = segment.verdicts(position, endPosition, READ_ROWS);
+                position = page.nextPosition();
+                if (position >= endPosition) {
+                    number++;
+                }
+                return page.rows();
+            }
+        };
     }
 
     /** The first segment that passes a test which all later ones pass too, or the end. */

@@ -3,6 +3,7 @@ package clickledger.core.clicks.verdicts;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 import static clickledger.core.model.ClickRules.MAX_AGE_MS;
 import static clickledger.core.model.ClickRules.MAX_AHEAD_MS;
+import static clickledger.core.model.ClickRules.VERDICT_REACH_MS;
 import static clickledger.core.model.ClickRules.VOID_WAIT_MS;
 
 import clickledger.core.clicks.ids.Decision;
@@ -20,13 +21,16 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one id's history again from its verdicts and attempts. It finds each void's click among the attempts themselves, and
  * so shares no lookup with the leader that may have got it wrong. Its memory doesn't grow with the attempts.
+ * Where a void's click has left the index, the stored outcome is believed, and if none is told there is no result.
  */
 final class IdReplay {
     private final String clickId;
@@ -38,6 +42,15 @@ final class IdReplay {
 
     /** By a void's position, the candidates that need no search. */
     private final Map<Long, List<Candidate>> settled = new HashMap<>();
+
+    /** The believed voids that waited, by the position of the attempt with which they took effect. */
+    private final NavigableMap<Long, List<Runnable>> arrivals = new TreeMap<>();
+
+    /** The stamp of the first void that was searched for and has no outcome to fall back on. */
+    private long firstUnvouchedMs = Long.MAX_VALUE;
+
+    private boolean lacksAttempts;
+    private boolean lacksAClick;
 
     private final List<ClickSpan> spans = new ArrayList<>();
     private long lastAttemptMs = VerdictKey.NEVER;
@@ -91,9 +104,12 @@ final class IdReplay {
         return disjoint;
     }
 
+    /** Null if it may be wrong for lack of attempts that have left the index. */
+    @Nullable
     VerdictHistory finish() {
         judgeBefore(Long.MAX_VALUE);
-        return history;
+        boolean mayNameIt = lacksAClick && firstUnvouchedMs - VERDICT_REACH_MS - MAX_AHEAD_MS < oldestKeptMs;
+        return lacksAttempts || mayNameIt ? null : history;
     }
 
     private Stream<VerdictRow> voids() {
@@ -104,7 +120,7 @@ final class IdReplay {
         return new StampRange(clickId, fromMs, toMs, this::take);
     }
 
-    /** Null if it takes a search. Where that could need rows that have left the index, the stored outcome is believed. */
+    /** Null if it takes a search. */
     private @Nullable List<Candidate> known(VerdictRow row, @Nullable StoredAttempt exact) {
         if (exact != null
                 && exact.position() < row.position()
@@ -115,20 +131,33 @@ final class IdReplay {
         if (before == null) {
             return null;
         }
-        if (before.click() != null) {
-            return before.click().eventTimeMs() - MAX_AHEAD_MS < oldestKeptMs
-                    ? List.of(new Candidate(before.click(), 0))
-                    : null;
+        Charge click = before.click();
+        if (click != null && click.eventTimeMs() - MAX_AHEAD_MS < oldestKeptMs) {
+            Moment at = Objects.requireNonNull(before.tookEffect());
+            if (at.equals(before.stored())) {
+                return List.of(new Candidate(click, 0));
+            }
+            arrivals.computeIfAbsent(at.position(), _ -> new ArrayList<>())
+                    .add(() -> history.endWait(row.position(), click, at));
+            return List.of();
         }
-        long timeMs =
-                Math.min(row.stampMs(), Objects.requireNonNullElse(row.verdict().eventTimeMs(), row.stampMs()));
-        if (timeMs - 2 * HORIZON_MS >= oldestKeptMs) {
+        if (before.status() != ItemStatus.AMBIGUOUS || !reachesPastTheIndex(row)) {
             return null;
         }
         // Any two clicks at one distance are rejected alike.
         Candidate tied = new Candidate(
                 new Charge(Objects.requireNonNullElse(row.verdict().advertiserId(), 0L), 0, row.stampMs(), 0), 0);
-        return before.status() == ItemStatus.AMBIGUOUS ? List.of(tied, tied) : null;
+        return List.of(tied, tied);
+    }
+
+    /** Whether an attempt through which the void could name a click may have left the index. */
+    private boolean reachesPastTheIndex(VerdictRow row) {
+        Long timeMs = row.verdict().eventTimeMs();
+        long reachMs = row.stampMs() - VERDICT_REACH_MS;
+        return row.stampMs() - HORIZON_MS < oldestKeptMs
+                || (timeMs != null
+                        && timeMs >= reachMs - 2 * HORIZON_MS
+                        && Math.max(timeMs - HORIZON_MS, reachMs) - MAX_AHEAD_MS < oldestKeptMs);
     }
 
     private void take(StoredAttempt stored) {
@@ -139,6 +168,7 @@ final class IdReplay {
         boolean isClick = stored.decision() == Decision.CLICK;
         boolean followsGap = stored.stampMs() - lastAttemptMs > HORIZON_MS;
         StoredAttempt click = isClick ? stored : followsGap ? attempts.clickOf(stored) : null;
+        lacksAClick |= followsGap && click == null;
         if (click != null && (spans.isEmpty() || !spans.getLast().click().equals(Charge.of(click.attempt())))) {
             spans.add(new ClickSpan(Charge.of(click.attempt()), click.stampMs()));
         }
@@ -156,13 +186,36 @@ final class IdReplay {
     private void judgeBefore(long position) {
         while (!verdicts.isEmpty() && verdicts.getFirst().position() < position) {
             VerdictRow row = verdicts.removeFirst();
-            List<Candidate> known = settled.get(row.position());
-            history.add(
-                    history.key(VerdictKey.idOf(row.verdict().verdictId())),
-                    row.verdict(),
-                    new Moment(row.position(), row.stampMs()),
-                    known != null ? known : candidates(row),
-                    VoidChanges.UNHEARD);
+            arriveBefore(row.position());
+            judge(row);
+        }
+        arriveBefore(position);
+    }
+
+    private void arriveBefore(long position) {
+        while (!arrivals.isEmpty() && arrivals.firstKey() < position) {
+            arrivals.pollFirstEntry().getValue().forEach(Runnable::run);
+        }
+    }
+
+    private void judge(VerdictRow row) {
+        List<Candidate> known = settled.get(row.position());
+        VerdictKey key = history.key(VerdictKey.idOf(row.verdict().verdictId()));
+        ItemStatus status = history.add(
+                key,
+                row.verdict(),
+                new Moment(row.position(), row.stampMs()),
+                known != null ? known : candidates(row),
+                VoidChanges.UNHEARD);
+        boolean searched = known == null
+                && row.verdict().action() == Verdict.Action.VOID
+                && (status == ItemStatus.AMBIGUOUS
+                        || (key.voidPosition == row.position() && key.state != VerdictKey.State.WITHDRAWN));
+        // A told void that took a kept click, or none, fares alike among fewer clicks.
+        ToldVerdict before = told.get(row.position());
+        if (searched && (before == null || before.waitedUntold() || before.status() == ItemStatus.AMBIGUOUS)) {
+            firstUnvouchedMs = Math.min(firstUnvouchedMs, row.stampMs());
+            lacksAttempts |= reachesPastTheIndex(row);
         }
     }
 

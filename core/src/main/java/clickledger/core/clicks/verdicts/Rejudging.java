@@ -5,6 +5,7 @@ import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.model.ClickRules;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,6 +22,16 @@ import java.util.stream.Stream;
 
 /** One moment of a click shard, at which ids' verdicts can be judged again and compared with their histories. It reads files. */
 public final class Rejudging {
+    /**
+     * A history that differs from the stored one. It is the right one if the id has no other verdict from {@code sinceMs} on.
+     *
+     * @param positions those of the verdicts that it was made of
+     */
+    public record Draft(Rejudged history, Set<Long> positions, long sinceMs) {}
+
+    /** The ids that are in neither list have right histories. Of the {@code unknown} ones, too little is kept to tell. */
+    public record Judgement(List<Draft> differing, List<String> unknown) {}
+
     private final IdHistory rows;
     private final VerdictStore.Reader store;
     private final Moment now;
@@ -55,24 +66,21 @@ public final class Rejudging {
                 .distinct()
                 .filter(id -> !stored(id).tellsAll())
                 .forEach(suspects::add);
-        differing(verdicts).forEach(wrong -> suspects.add(wrong.clickId()));
+        Judgement quick = judge(verdicts);
+        quick.differing().forEach(wrong -> suspects.add(wrong.history().clickId()));
+        suspects.addAll(quick.unknown());
         return suspects;
     }
 
-    /** The right histories of those of the verdicts' ids whose stored ones differ, if these are all their verdicts that the index keeps. */
-    public List<Rejudged> differing(List<VerdictRow> verdicts) {
+    /** Judges the verdicts' ids by these verdicts, and by those that their histories tell. */
+    public Judgement judge(List<VerdictRow> verdicts) {
         Map<String, VerdictHistory> stored = new LinkedHashMap<>();
         verdicts.forEach(row -> stored.computeIfAbsent(row.verdict().clickId(), this::stored));
         Map<String, SortedMap<Long, VerdictRow>> byId = withTold(verdicts, stored.values());
+        long oldestKeptMs = now.stampMs() - IdIndex.HISTORY_MS;
         Map<String, IdReplay> replays = new LinkedHashMap<>();
         stored.forEach((id, history) -> replays.put(
-                id,
-                new IdReplay(
-                        id,
-                        Objects.requireNonNull(byId.get(id)).values(),
-                        history,
-                        rows,
-                        now.stampMs() - IdIndex.HISTORY_MS)));
+                id, new IdReplay(id, Objects.requireNonNull(byId.get(id)).values(), history, rows, oldestKeptMs)));
         Map<ClickKey, StoredAttempt> likely = rows.clicks(
                 replays.values().stream().flatMap(IdReplay::likelyClicks).toList());
         rows.sweep(
@@ -81,16 +89,31 @@ public final class Rejudging {
                         .toList(),
                 false);
 
-        List<Rejudged> differing = new ArrayList<>();
+        Judgement judgement = new Judgement(new ArrayList<>(), new ArrayList<>());
         replays.forEach((id, replay) -> {
             VerdictHistory right = replay.finish();
-            if (!right.agreesWith(Objects.requireNonNull(stored.get(id)), now.stampMs())) {
-                boolean isOld = Objects.requireNonNull(byId.get(id)).values().stream()
-                        .anyMatch(row -> row.verdict().rulesVersion() == 1);
-                differing.add(new Rejudged(id, HistoryCodec.encode(right, now.stampMs()), !isOld));
+            VerdictHistory present = Objects.requireNonNull(stored.get(id));
+            if (right != null && right.agreesWith(present, now.stampMs())) {
+                return;
             }
+            SortedMap<Long, VerdictRow> own = Objects.requireNonNull(byId.get(id));
+            VerdictRow first = own.firstEntry().getValue();
+            // The index keeps a row a little longer than the store keeps its history, which may since have begun anew.
+            boolean mayHaveExpired = first.stampMs() < oldestKeptMs
+                    && present.told.stream().noneMatch(told -> told.stored().position() == first.position());
+            if (right == null || mayHaveExpired) {
+                judgement.unknown().add(id);
+                return;
+            }
+            boolean isOld = own.values().stream().anyMatch(row -> row.verdict().rulesVersion() == 1);
+            judgement
+                    .differing()
+                    .add(new Draft(
+                            new Rejudged(id, HistoryCodec.encode(right, now.stampMs()), !isOld),
+                            own.keySet(),
+                            first.stampMs() - VerdictStore.RETENTION_MS - ClickRules.VOID_WAIT_MS));
         });
-        return differing;
+        return judgement;
     }
 
     /** Of histories that were right at an earlier moment, the ids that a verdict or an attempt may have changed since. */

@@ -140,6 +140,15 @@ public final class VerdictHistory {
         return changed;
     }
 
+    /** Lets the void at a position take a click, if it still waits. */
+    void endWait(long voidPosition, Charge click, Moment now) {
+        for (VerdictKey key : keys.values()) {
+            if (key.voidPosition == voidPosition && key.state == State.WAITING) {
+                stand(key, click, now, VoidChanges.UNHEARD);
+            }
+        }
+    }
+
     /** The stamp of the latest void that has found no click, or {@link VerdictStore#NOT_WAITING}. */
     long waitingSinceMs() {
         long sinceMs = VerdictStore.NOT_WAITING;

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +36,19 @@ public record VerdictStory(List<ToldVerdict> verdicts, List<Charge> voidClicks) 
                 && verdicts.stream().noneMatch(told -> told.stored().position() == position);
     }
 
-    /** Whether the void clicks are those on which the verdicts leave a void. */
-    public boolean addsUp() {
+    /**
+     * Whether the void clicks are those on which the verdicts leave a void, among the clicks from an event time on. A history
+     * forgets an old click and its verdicts at different times.
+     */
+    public boolean addsUp(long fromEventMs) {
+        Predicate<Charge> counts = click -> click.eventTimeMs() >= fromEventMs;
         return verdicts.stream()
                 .filter(told -> told.withdrawn() == null)
                 .map(ToldVerdict::click)
                 .filter(Objects::nonNull)
+                .filter(counts)
                 .collect(Collectors.toSet())
-                .equals(Set.copyOf(voidClicks));
+                .equals(voidClicks.stream().filter(counts).collect(Collectors.toSet()));
     }
 
     /** The clicks that a void has stood on, oldest void first, also those whose attempts are no longer kept. */
