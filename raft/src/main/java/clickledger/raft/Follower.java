@@ -43,7 +43,7 @@ public final class Follower {
     }
 
     /** The latest round of heartbeats that it has answered. */
-    long round() {
+    public long round() {
         return round;
     }
 

@@ -51,6 +51,11 @@ public final class Leader {
         return !ended && log.term(log.commitIndex()) == term;
     }
 
+    /** The latest round of heartbeats. */
+    public long round() {
+        return round;
+    }
+
     public boolean isTransferring() {
         return successor != null;
     }

@@ -39,6 +39,17 @@ class ConsensusSimulationTest {
     }
 
     @Test
+    void everyScheduleOfMembershipLeavesTheSurvivorsServing() {
+        List<Integer> destroyed = Runs.all(
+                LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SCHEDULES, 6))
+                        .boxed()
+                        .toList(),
+                seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
+                seed -> new MembershipSchedule(seed).run());
+        assertThat(destroyed).matches(all -> all.size() < 100 || all.contains(2), "some schedule destroys two nodes");
+    }
+
+    @Test
     void aSeedAlwaysTakesTheSameCourse() {
         for (long seed = 0; seed < 10; seed++) {
             assertThat(new ConsensusSchedule(seed).run())

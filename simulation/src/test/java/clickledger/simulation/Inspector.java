@@ -69,7 +69,7 @@ record Inspector(World world) {
             check(
                     scheduler.nowMs() < deadlineMs,
                     LIVE_AFTER_HEALING,
-                    () -> what + " still gives " + (answered ? answer.resultNow() : answer));
+                    () -> what + " still gives " + (answered ? answer.resultNow() : answer + " from " + world.groups()));
             scheduler.runFor(POLL_MS);
         }
     }

@@ -1,6 +1,7 @@
 package clickledger.cluster.group;
 
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.raft.Follower;
 import clickledger.raft.Leader;
@@ -8,6 +9,7 @@ import clickledger.raft.Log;
 import clickledger.raft.MemberId;
 import clickledger.raft.Payload;
 import clickledger.raft.Raft;
+import clickledger.raft.Voters;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ public final class Leadership {
     /** A follower that lacks more would hold up proposals for too long while it takes over. */
     private static final long MAX_SUCCESSOR_LAG_BYTES = 16 << 20;
 
+    /** A follower that lacks entries and stores none for this long is not counted on. */
+    private static final long STORING_MS = 1000;
+
     private final Raft raft;
     private final NodeLoop loop;
     private final Consumer<Runnable> steps;
@@ -32,14 +38,19 @@ public final class Leadership {
     /** By node, since a node has one incarnation at a time. */
     private final Map<Integer, Heard> heard = new HashMap<>();
 
+    private final Map<MemberId, Headway> stored = new HashMap<>();
+
     /** These wait while the lead is being passed on. If that fails they are appended after all, in their order. */
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
 
     private final ArrayDeque<CompletableFuture<Long>> reads = new ArrayDeque<>();
+    private final ArrayDeque<RollCall> rollCalls = new ArrayDeque<>();
     private @Nullable Leader leader;
     private boolean ended;
 
     private record Heard(MemberId member, Fitness fitness, long sinceMs) {}
+
+    private record RollCall(long round, CompletableFuture<Done> over) {}
 
     private record Proposal(Payload payload, Runnable onRefused) {}
 
@@ -110,20 +121,47 @@ public final class Leadership {
                 .toList();
     }
 
-    /** Whether the voters that have room on their disks are too few to commit. */
+    /** Whether a commit would need a voter whose disk is at the reserve, because too few of the others store entries. */
     public boolean quorumLacksRoom(boolean ownDiskLow) {
-        return !raft.log()
-                .voters()
-                .isQuorum(voter -> voter.equals(raft.self())
-                        ? !ownDiskLow
-                        : lastHeard(voter)
-                                .filter(last -> last.fitness().diskLow())
-                                .isEmpty());
+        Predicate<MemberId> low = voter -> voter.equals(raft.self())
+                ? ownDiskLow
+                : lastHeard(voter).filter(last -> last.fitness().diskLow()).isPresent();
+        Voters voters = raft.log().voters();
+        return voters.all().stream().anyMatch(low) && !voters.isQuorum(low.negate().and(this::stores));
     }
 
     /** Whether a follower that may be back soon still needs the entry at {@code index}. */
     public boolean isAwaited(long index) {
         return followers().anyMatch(follower -> follower.matchIndex() < index);
+    }
+
+    /** Whether it has shown in this term that it takes entries, and still does. Silence is no evidence, however short. */
+    boolean stores(MemberId member) {
+        return member.equals(raft.self())
+                || followers().anyMatch(follower -> follower.id().equals(member) && stores(follower));
+    }
+
+    /**
+     * Completes once each follower has answered a heartbeat that left after this call, or has fallen silent; or once the lead is
+     * lost. Until then one that has just died would count.
+     */
+    CompletableFuture<Done> rollCall() {
+        if (leader == null) {
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        RollCall call = new RollCall(leader.round() + 1, new CompletableFuture<>());
+        rollCalls.add(call);
+        withLeader(Leader::heartbeat);
+        return call.over();
+    }
+
+    void tick() {
+        if (leader != null) {
+            for (Follower follower : leader.followers()) {
+                stored.computeIfAbsent(follower.id(), _ -> new Headway())
+                        .tick(follower.matchIndex(), raft.log().lastIndex());
+            }
+        }
     }
 
     Stream<Follower> followers() {
@@ -164,10 +202,15 @@ public final class Leadership {
             leader = current;
             // What a member said before this term says little about it now.
             heard.clear();
+            stored.clear();
             proposals.forEach(proposal -> proposal.onRefused().run());
             proposals.clear();
             reads.forEach(read -> loop.execute(() -> read.completeExceptionally(notLeader())));
             reads.clear();
+        }
+        while (!rollCalls.isEmpty() && isOver(rollCalls.getFirst())) {
+            RollCall call = rollCalls.removeFirst();
+            loop.execute(() -> call.over().complete(Done.DONE));
         }
         while (current != null && !proposals.isEmpty() && !current.isTransferring()) {
             Proposal next = proposals.removeFirst();
@@ -180,6 +223,17 @@ public final class Leadership {
     void end() {
         ended = true;
         settle();
+    }
+
+    private boolean isOver(RollCall call) {
+        return followers().allMatch(follower -> follower.round() >= call.round() || !follower.isAnswering());
+    }
+
+    private boolean stores(Follower follower) {
+        Headway headway = stored.get(follower.id());
+        return follower.isAnswering()
+                && follower.matchIndex() >= 0
+                && (headway == null || headway.stalledMs() < STORING_MS);
     }
 
     private boolean leadsIn(long term) {

@@ -14,11 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * A leader's decisions on who votes, each behind a read barrier. A replica that is wanted first learns the log. Once it has
+ * A leader's decisions on who votes, each behind a read barrier and a roll call. A replica that is wanted first learns the log. Once it has
  * caught up it is added, or swapped for its node's earlier incarnation, in one joint change. It runs on the node's loop.
  */
 public final class Membership {
@@ -32,6 +33,7 @@ public final class Membership {
     private final Leadership leadership;
     private final NodeLoop loop;
     private final Transport transport;
+    private final IntPredicate serves;
     private final Map<Integer, Learner> learners = new TreeMap<>();
     private List<Integer> invited = List.of();
     private long invitedMs;
@@ -58,7 +60,9 @@ public final class Membership {
     /** It has caught up if it holds what was committed when it last applied. */
     private record Learner(MemberId id, long commitIndex, long appliedMs) {}
 
-    public Membership(RaftMember member, NodeLoop loop, Transport transport) {
+    /** @param serves whether a node has said that its replica of this shard serves */
+    public Membership(RaftMember member, NodeLoop loop, Transport transport, IntPredicate serves) {
+        this.serves = serves;
         this.member = member;
         this.loop = loop;
         this.transport = transport;
@@ -66,11 +70,13 @@ public final class Membership {
     }
 
     public CompletableFuture<Ruling> judge(Apply apply) {
-        return asLeader(() -> new Ruling(standing(apply.member()), member.log().commitIndex()));
+        return asLeader(
+                !member.log().voters().contains(apply.member()),
+                () -> new Ruling(standing(apply.member()), member.log().commitIndex()));
     }
 
     public CompletableFuture<PlaceReplicas.Placed> step(PlaceReplicas place) {
-        return asLeader(() -> place(place.nodes()));
+        return asLeader(true, () -> place(place.nodes()));
     }
 
     /** Stops sending entries to learners that vote by now, or have stopped applying. */
@@ -82,9 +88,10 @@ public final class Membership {
         }
     }
 
-    private <T> CompletableFuture<T> asLeader(Supplier<T> decision) {
+    private <T> CompletableFuture<T> asLeader(boolean mayChangeVoters, Supplier<T> decision) {
         long term = member.status().term();
-        return leadership.readIndex(term).thenApply(_ -> {
+        CompletableFuture<?> barrier = leadership.readIndex(term);
+        return (mayChangeVoters ? barrier.thenCompose(_ -> leadership.rollCall()) : barrier).thenApply(_ -> {
             if (!member.status().leadsIn(term)) {
                 throw Leadership.notLeader();
             }
@@ -106,7 +113,7 @@ public final class Membership {
         if (!isInvited && !RaftMember.nodesOf(voters).contains(node)) {
             return settled ? Standing.UNWANTED : Standing.PENDING;
         }
-        if (voters.all().stream().anyMatch(voter -> voter.node() == node && answers(voter))) {
+        if (voters.all().stream().anyMatch(voter -> voter.node() == node && mayAnswer(voter))) {
             // A node runs one incarnation at a time, so this may be a late word from one that has gone.
             return Standing.PENDING;
         }
@@ -136,25 +143,34 @@ public final class Membership {
                 nodes.stream().filter(node -> !wanted.contains(node)).toList();
         boolean grown = invited.isEmpty() && member.log().hasSettledVoters();
         if (grown && !surplus.isEmpty()) {
-            removeOne(surplus);
+            removeOne(surplus, wanted);
         }
         return new PlaceReplicas.Placed(grown && surplus.isEmpty(), nodes);
     }
 
-    /** Takes a voter that is down first. The leader goes last, after passing its lead on. */
-    private void removeOne(List<Integer> surplus) {
+    /**
+     * Takes a voter that is down first. The leader goes last, after passing its lead on. A newcomer votes once it has the log, and
+     * may still lack files, so no live copy goes before those that stay serve.
+     */
+    private void removeOne(List<Integer> surplus, List<Integer> wanted) {
         Voters voters = member.log().voters();
+        boolean whole = voters.current().stream()
+                .filter(voter -> wanted.contains(voter.node()) && mayAnswer(voter))
+                .allMatch(voter -> serves.test(voter.node()));
+        if (!whole && voters.current().stream().allMatch(voter -> wanted.contains(voter.node()) || mayAnswer(voter))) {
+            return;
+        }
         voters.current().stream()
                 .filter(voter -> surplus.contains(voter.node()) && !voter.equals(member.self()))
-                .min(Comparator.comparing(this::answers))
+                .min(Comparator.comparing(this::mayAnswer).thenComparing(leadership::stores))
                 .ifPresentOrElse(
                         voter -> change(without(voters, voter.node())),
                         () -> leadership.successors(0).stream().findFirst().ifPresent(leadership::transfer));
     }
 
-    /** It makes no change that would leave too few voters that answer. */
+    /** It makes no change that would leave too few voters that are known to store entries. */
     private void change(List<MemberId> next) {
-        if (Voters.of(next).isQuorum(this::answers)) {
+        if (Voters.of(next).isQuorum(leadership::stores)) {
             leadership.withLeader(leader -> leader.changeVoters(next));
         }
     }
@@ -164,7 +180,8 @@ public final class Membership {
                 leader.setLearners(learners.values().stream().map(Learner::id).toList()));
     }
 
-    private boolean answers(MemberId voter) {
+    /** True too of a voter that a new leader has yet to hear from. */
+    private boolean mayAnswer(MemberId voter) {
         return voter.equals(member.self())
                 || leadership.followers().anyMatch(follower -> follower.id().equals(voter) && follower.isAnswering());
     }

@@ -205,6 +205,7 @@ public final class RaftMember {
         }
         step(() -> {
             raft.tick();
+            leadership.tick();
             Leader leader = raft.leader();
             if (leader != null && unsyncedBytes > 2 * MAX_CACHED_BYTES) {
                 // The followers commit without this disk, so nothing else bounds what waits for it.

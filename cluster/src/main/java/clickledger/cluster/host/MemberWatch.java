@@ -60,9 +60,11 @@ final class MemberWatch {
         this.member = member;
         this.spread = spread;
         leadership = member.leadership();
-        membership = new Membership(member, services.loop(), services.transport());
+        membership = new Membership(member, services.loop(), services.transport(), node -> services.shards().servingNodes(keeper.shard).contains(node));
         stalledMs = services.nowMs() - UNFIT_AFTER_STALL_MS;
         nextTrimMs = services.nowMs();
+        // On a full disk the log is opened again and again, and its first letters must not claim room.
+        member.setFitness(new Fitness(false, services.space().isLow()), MAX_OPENING_BACKLOG_BYTES);
     }
 
     void check(@Nullable ReplicaRun run) {

@@ -24,8 +24,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -49,6 +51,9 @@ public final class RaftHost implements ReplicaHost {
     /** No replica starts before it is settled whether this disk founds any. */
     private final CompletableFuture<Done> diskJudged = new CompletableFuture<>();
 
+    /** Shards in which this node may vote, though its disk doesn't show it. Only their leaders can tell. */
+    private final Set<ShardId> inDoubt = new CopyOnWriteArraySet<>();
+
     private volatile boolean knowsItsReplicas;
     private boolean closed;
 
@@ -62,6 +67,7 @@ public final class RaftHost implements ReplicaHost {
     /**
      * Returns soon; the replicas serve when they have caught up.
      *
+     * @param assigned the shards that the roster gives this node. No replica starts before they are known
      * @param factories asked at each start of a replica, off the loop
      */
     public static RaftHost start(
@@ -70,6 +76,7 @@ public final class RaftHost implements ReplicaHost {
             Transport transport,
             Peers peers,
             Shards shards,
+            CompletableFuture<List<ShardId>> assigned,
             Function<ShardId, Replica.Factory> factories)
             throws IOException {
         DiskIdentity identity = DiskIdentity.open(config, machine, transport, peers.directory());
@@ -89,7 +96,7 @@ public final class RaftHost implements ReplicaHost {
         services.space().measure();
         RaftHost host = new RaftHost(services, factories);
         host.serve();
-        machine.loop().execute(host::begin);
+        machine.loop().execute(() -> host.begin(assigned));
         return host;
     }
 
@@ -120,11 +127,16 @@ public final class RaftHost implements ReplicaHost {
         if (!knowsItsReplicas) {
             return Stream.concat(Stream.of(ShardId.CONTROL), foundedHere())
                     .distinct()
-                    .map(shard -> new ReplicaReport(shard, false, false, 0, -1, List.of()))
+                    .map(RaftHost::notServing)
                     .toList();
         }
-        return keepers.values().stream()
-                .flatMap(keeper -> keeper.report().stream())
+        // Read first, since a shard gets its keeper before it leaves this set.
+        List<ShardId> unsettled = List.copyOf(inDoubt);
+        return Stream.concat(
+                        unsettled.stream().map(RaftHost::notServing),
+                        keepers.values().stream()
+                                .filter(keeper -> !unsettled.contains(keeper.shard))
+                                .flatMap(keeper -> keeper.report().stream()))
                 .toList();
     }
 
@@ -173,10 +185,11 @@ public final class RaftHost implements ReplicaHost {
         services.transport().serve(HostReport.Read.class, (_, _) -> CompletableFuture.completedFuture(hostReport()));
     }
 
-    private void begin() {
-        Futures.orLog(services.identity().shards().thenAccept(shards -> {
+    private void begin(CompletableFuture<List<ShardId>> assigned) {
+        Futures.orLog(services.identity().shards().thenAcceptBoth(assigned, (shards, targets) -> {
             // A new machine is not ready before it has asked about the replicas that its node began with.
             (shards.isEmpty() ? foundedHere() : shards.stream()).forEach(shard -> keep(shard, false));
+            targets.stream().filter(shard -> !keepers.containsKey(shard)).forEach(inDoubt::add);
             findLostReplicas();
             knowsItsReplicas = true;
             diskJudged.complete(Done.DONE);
@@ -209,6 +222,7 @@ public final class RaftHost implements ReplicaHost {
         if (!closed && !keepers.containsKey(shard)) {
             ReplicaKeeper keeper = new ReplicaKeeper(services, shard, () -> factories.apply(shard), spread, invited);
             keepers.put(shard, keeper);
+            inDoubt.remove(shard);
             Futures.orLog(keeper.finished.thenRun(() -> keepers.remove(shard, keeper)));
             keeper.start(diskJudged);
         }
@@ -219,8 +233,17 @@ public final class RaftHost implements ReplicaHost {
     private void findLostReplicas() {
         services.peers().nodes().stream()
                 .flatMap(node -> node.replicas().stream())
-                .filter(replica -> replica.leading() && replica.voters().contains(services.self()))
-                .forEach(replica -> keep(replica.shard(), false));
+                .filter(ReplicaReport::leading)
+                .forEach(leader -> {
+                    if (leader.voters().contains(services.self())) {
+                        keep(leader.shard(), false);
+                    }
+                    inDoubt.remove(leader.shard());
+                });
+    }
+
+    private static ReplicaReport notServing(ShardId shard) {
+        return new ReplicaReport(shard, false, false, 0, -1, List.of());
     }
 
     private Stream<ShardId> foundedHere() {

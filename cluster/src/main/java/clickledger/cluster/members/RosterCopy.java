@@ -15,8 +15,10 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,8 +36,12 @@ public final class RosterCopy {
 
     private final Directory directory;
     private final Machine machine;
+    private final int self;
+    private final int generation;
     private volatile Roster roster;
-    private CompletableFuture<?> saved = CompletableFuture.completedFuture(null);
+    private final CompletableFuture<List<ShardId>> assigned = new CompletableFuture<>();
+    private long savedVersion;
+    private boolean saving;
     private int turn;
 
     @Format("roster.offer")
@@ -56,6 +62,9 @@ public final class RosterCopy {
             throw new ConfigException(Directory.whyTooOld(roster.formatVersion()));
         }
         directory.allowFormat(roster.formatVersion());
+        self = config.nodeId();
+        generation = config.generation();
+        saved(roster);
     }
 
     /** The last roster that the node has heard of. */
@@ -74,7 +83,11 @@ public final class RosterCopy {
     }
 
     public static void write(Path configDir, Roster roster) throws IOException {
-        SmallFile.write(new LocalDisk(configDir), FILE, FORMAT, roster);
+        write(new LocalDisk(configDir), roster);
+    }
+
+    public static void write(Disk config, Roster roster) throws IOException {
+        SmallFile.write(config, FILE, FORMAT, roster);
     }
 
     public Directory directory() {
@@ -83,6 +96,14 @@ public final class RosterCopy {
 
     public Roster current() {
         return roster;
+    }
+
+    /**
+     * Completes with this node's shards once its disk holds a roster that names it. A new machine must not vote before: after a
+     * restart it may be the only one of a majority that can tell the others where it is.
+     */
+    public CompletableFuture<List<ShardId>> assigned() {
+        return assigned;
     }
 
     /** Starts to trade rosters with the other nodes. */
@@ -107,8 +128,8 @@ public final class RosterCopy {
                         },
                         machine.loop()));
         // All are asked at a start, so that a machine that no longer counts learns it at once.
-        machine.loop().execute(() -> roster.members().forEach(member -> ask(transport, member.id())));
-        machine.loop().schedule(ASK_EVERY_MS, () -> askNext(transport));
+        machine.loop().execute(() -> roster.members().forEach(member -> trade(transport, member.id())));
+        machine.loop().schedule(ASK_EVERY_MS, () -> tradeWithNext(transport));
     }
 
     private void tellOthers(Transport transport, Offer offer) {
@@ -117,15 +138,23 @@ public final class RosterCopy {
                 .forEach(member -> transport.send(member.id(), offer));
     }
 
-    private void askNext(Transport transport) {
-        machine.loop().schedule(ASK_EVERY_MS, () -> askNext(transport));
+    private void tradeWithNext(Transport transport) {
+        machine.loop().schedule(ASK_EVERY_MS, () -> tradeWithNext(transport));
+        save();
         Roster own = roster;
-        ask(
+        trade(
                 transport,
                 own.members().get(Math.floorMod(turn++, own.seats().size())).id());
     }
 
-    private void ask(Transport transport, int node) {
+    /** It offers as well as asks, since a node that missed a change cannot ask the machines that came with it. */
+    private void trade(Transport transport, int node) {
+        if (node == self) {
+            return;
+        }
+        if (roster.version() > 0) {
+            transport.send(node, new Offer(roster));
+        }
         Futures.mayBeRefused(transport
                 .call(node, new Ask(roster.version()), ASK_EVERY_MS)
                 .thenAcceptAsync(
@@ -138,21 +167,58 @@ public final class RosterCopy {
     }
 
     private void adopt(Roster offered) {
-        if (offered.version() <= roster.version()) {
+        if (offered.version() <= roster.version() || (isForNewNode(roster) && predatesThisMachine(offered))) {
             return;
         }
         roster = offered;
         directory.update(offered.members(), offered.lastId());
         directory.allowFormat(offered.formatVersion());
-        saved = saved.thenCompose(_ -> machine.loop().blocking(() -> {
-                    SmallFile.write(machine.config(), FILE, FORMAT, offered);
+        save();
+    }
+
+    private static boolean isForNewNode(Roster known) {
+        return known.targets().isEmpty();
+    }
+
+    private boolean predatesThisMachine(Roster offered) {
+        return offered.lastId() < self
+                || offered.find(self)
+                        .filter(seat -> seat.member().generation() < generation)
+                        .isPresent();
+    }
+
+    /** If it fails, the next turn tries again. */
+    private void save() {
+        Roster next = roster;
+        if (saving || next.version() == savedVersion) {
+            return;
+        }
+        saving = true;
+        Futures.whenDone(
+                machine.loop().blocking(() -> {
+                    write(machine.config(), next);
                     return Done.DONE;
-                }))
-                .exceptionally(failure -> {
-                    LOG.warn(
-                            "cannot save the list of nodes: {}",
-                            Refusal.unwrap(failure).toString());
-                    return Done.DONE;
+                }),
+                (_, failure) -> {
+                    saving = false;
+                    if (failure == null) {
+                        saved(next);
+                        save();
+                    } else {
+                        LOG.warn(
+                                "cannot save the list of nodes, and tries again: {}",
+                                Refusal.unwrap(failure).toString());
+                    }
                 });
+    }
+
+    private void saved(Roster durable) {
+        savedVersion = durable.version();
+        if (!isForNewNode(durable)) {
+            assigned.complete(durable.targets().stream()
+                    .filter(target -> target.nodes().contains(self))
+                    .map(Roster.Target::shard)
+                    .toList());
+        }
     }
 }

@@ -182,13 +182,14 @@ public final class Peers {
     private void ping(int node, Heartbeat own) {
         long sentMs = loop.elapsedMs();
         Futures.whenDone(transport.call(node, own, TIMEOUT_MS), (answer, failure) -> {
-            boolean wasUp = Boolean.TRUE.equals(answering.put(node, failure == null));
             if (failure == null) {
                 clock.heard(node, answer.clock(), sentMs);
                 note(node, answer);
             } else if (loop.elapsedMs() - sentMs >= TIMEOUT_MS) {
                 transport.reset(node);
             }
+            // Only now, or the last heartbeat of a machine that is gone would count for its successor.
+            boolean wasUp = Boolean.TRUE.equals(answering.put(node, failure == null));
             if (wasUp != (failure == null)) {
                 logChange(node, failure);
                 findLeaders();

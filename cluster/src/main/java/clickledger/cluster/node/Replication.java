@@ -33,7 +33,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         Peers peers = new Peers(transport, roster.directory(), openClock(config, machine, roster), machine);
         Router router = new Router(transport, peers, machine.loop());
         roster.spread(transport);
-        RaftHost host = RaftHost.start(config, machine, transport, peers, router, factories);
+        RaftHost host = RaftHost.start(config, machine, transport, peers, router, roster.assigned(), factories);
         router.attach(host);
         Replication replication = new Replication(peers, router, host);
         Futures.orLog(roster.directory().shutOut().thenComposeAsync(replication::shutOut, machine.loop()));

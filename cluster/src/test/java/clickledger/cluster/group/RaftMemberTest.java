@@ -87,7 +87,7 @@ class RaftMemberTest {
         group.getLast().notVouchedForBy.add(leader.self());
         loop.runFor(1000);
         MemberId gone = new MemberId(3, 99);
-        Membership membership = new Membership(leader.raft, loop, leader);
+        Membership membership = new Membership(leader.raft, loop, leader, _ -> true);
         for (int i = 0; i < 2; i++) {
             assertThat(loop.await(membership.judge(new Membership.Apply(gone))).standing())
                     .isEqualTo(Membership.Standing.PENDING);

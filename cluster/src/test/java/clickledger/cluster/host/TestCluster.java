@@ -265,6 +265,7 @@ final class TestCluster implements AutoCloseable {
                         new LossyTransport(transport),
                         peers,
                         router,
+                        CompletableFuture.completedFuture(List.of()),
                         _ -> (context, checkpoint) -> new NumberList(context, checkpoint, false, fileSuffix));
                 router.attach(host);
             } catch (IOException e) {

@@ -167,10 +167,15 @@ public final class NodeRoutes {
                 .max(Comparator.comparingLong(ReplicaReport::term))
                 .map(ReplicaReport::voters)
                 .orElse(List.of());
+        // A leader names its voters by node, and that may be a machine which has been replaced.
+        boolean served = heard.stream()
+                .filter(view -> target.nodes().contains(view.member().id()) && view.state() != Peers.State.DOWN)
+                .allMatch(view -> view.replicas().stream()
+                        .anyMatch(replica -> replica.shard().equals(target.shard()) && replica.serving()));
         return new ShardPlace(
                 target.shard().toString(),
                 voters,
                 target.nodes(),
-                Set.copyOf(voters).equals(Set.copyOf(target.nodes())));
+                served && Set.copyOf(voters).equals(Set.copyOf(target.nodes())));
     }
 }

@@ -76,6 +76,15 @@ public final class Group {
                         .allMatch(voter -> voter.node() != node.id() || present.equals(Optional.of(voter)));
     }
 
+    /** Whether it has a leader whose voters are settled, and these nodes are a majority of them. */
+    public boolean couldServeOn(List<Node> nodes) {
+        return !leaders().isEmpty()
+                && leaders().stream()
+                        .map(leader -> leader.raft().orElseThrow().log())
+                        .allMatch(log -> log.hasSettledVoters()
+                                && log.voters().isQuorum(voter -> nodes.contains(world.node(voter.node()))));
+    }
+
     public boolean hasHadLeader() {
         return !leaders.isEmpty();
     }

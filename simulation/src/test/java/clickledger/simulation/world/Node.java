@@ -403,6 +403,11 @@ public final class Node {
         return mayFail;
     }
 
+    /** What its heartbeats say of its replicas. It must be running. */
+    public List<ReplicaReport> reports() {
+        return program.host().reports();
+    }
+
     /** What the status would show of it. It must be running. */
     public HostReport report() {
         return program.host().hostReport();

@@ -29,6 +29,9 @@ final class SimulatedTransport implements Transport {
     @Override
     public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
         program.checkAlive();
+        if (!knows(node)) {
+            return Caller.absent();
+        }
         program.node().promises().check(node, request);
         return world.network().call(self(), node, request, timeoutMs, program.loop(), deliveryTo(node));
     }
@@ -36,8 +39,10 @@ final class SimulatedTransport implements Transport {
     @Override
     public void send(int node, Request<?> request) {
         program.checkAlive();
-        program.node().promises().check(node, request);
-        world.network().post(self(), node, request, deliveryTo(node));
+        if (knows(node)) {
+            program.node().promises().check(node, request);
+            world.network().post(self(), node, request, deliveryTo(node));
+        }
     }
 
     @Override
@@ -57,6 +62,11 @@ final class SimulatedTransport implements Transport {
                 .blocking(() -> world.service().answer(self(), request))
                 .thenCompose(answer -> answer)
                 .whenComplete((_, failure) -> Optional.ofNullable(failure).ifPresent(program::expect));
+    }
+
+    /** A node has no address for one that its roster lacks. */
+    private boolean knows(int node) {
+        return node == self() || program.roster().directory().find(node).isPresent();
     }
 
     private Function<Request<?>, CompletableFuture<?>> deliveryTo(int node) {

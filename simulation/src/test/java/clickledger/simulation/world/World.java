@@ -5,6 +5,7 @@ import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.host.Seeding;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.model.ClusterSpec;
@@ -13,6 +14,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -122,6 +124,18 @@ public final class World {
 
     public Node node(int id) {
         return nodes.get(id - 1);
+    }
+
+    /** The machine for a node that this roster has added, with the addresses that the operator's command gives it. */
+    public Node enlist(Roster roster) {
+        Node node = new Node(this, roster.lastId());
+        nodes.add(node);
+        try {
+            RosterCopy.write(node.configDisk(), Roster.forNewNode(roster.replicas(), roster.seats()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return node;
     }
 
     public Collection<Group> groups() {

@@ -1,0 +1,172 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.host.NumberList;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
+import clickledger.cluster.members.RosterCopy;
+import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** A voter counts only for what it has shown, and a majority finds itself after any change of the nodes. */
+class MembershipTest {
+    private static final ShardId SHARD = ShardId.click(0);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final Map<Integer, ReplicaContext> contexts = new HashMap<>();
+    private World world;
+    private Inspector inspector;
+    private int added;
+
+    @Test
+    void aNewLeaderKeepsALiveVoterThatTheDeadWouldReplace() {
+        found(5);
+        world.node(4).crash();
+        world.node(5).crash();
+        scheduler.runFor(3000);
+        Roster shrunk = inspector.ask(ShardId.CONTROL, new RosterChange.SetReplicas(3));
+        assertThat(shrunk.targets()).anyMatch(target -> target.nodes().containsAll(List.of(4, 5)));
+
+        for (int turn = 0; turn < 9; turn++) {
+            for (Group group : world.groups()) {
+                group.passLeadTo(group.on(1 + turn % 3));
+            }
+            scheduler.runFor(2000);
+        }
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(4, Roster.Duty.DRAINED));
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(5, Roster.Duty.DRAINED));
+
+        await(() -> world.groups().stream().allMatch(Group::isPlaced));
+        add();
+    }
+
+    @Test
+    void aNodeThatMissedASwapServesWithTheNewNode() {
+        found(3);
+        world.node(1).crash();
+        Node fresh = enlist();
+        fresh.start();
+        drain(3);
+        world.node(3).crash();
+        world.node(2).crash();
+        world.node(1).start();
+
+        add();
+    }
+
+    @Test
+    void aNewNodeThatCouldNotSaveItsRosterAtFirstStillKnowsItAfterARestart() {
+        found(3);
+        world.node(1).crash();
+        Node fresh = enlist();
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(3, Roster.Duty.DRAINED));
+        scheduler.runFor(1000);
+        fresh.start();
+        fresh.expectDiskErrors();
+        fresh.configDisk().setPassingErrorRate(1);
+        scheduler.runFor(5000);
+        fresh.configDisk().setPassingErrorRate(0);
+        drain(3);
+        world.nodes().forEach(Node::crash);
+        world.node(1).start();
+        fresh.start();
+
+        add();
+    }
+
+    @Test
+    void anAddedNodeWithANewMachineIsNotReadyBeforeItServes() throws IOException {
+        found(3);
+        Node node = enlist();
+        node.start();
+        drain(3);
+        Roster roster = world.roster();
+        node.mount(node.newDisk(), node.newDisk());
+        RosterCopy.write(node.configDisk(), Roster.forNewNode(3, roster.seats()));
+        node.start();
+
+        await(() -> node.reports().stream().allMatch(ReplicaReport::serving));
+
+        assertThat(world.groups()).allMatch(group -> group.on(node.id()).serving());
+    }
+
+    @Test
+    void writesStopAtTheReserveOfADiskThatEveryCommitNeeds() {
+        found(3);
+        Node leader = leader();
+        Node low = world.node(leader.id() % 3 + 1);
+        Node third = world.node(low.id() % 3 + 1);
+        low.setDiskLow(true);
+        scheduler.runFor(2000);
+        assertThat(leaderLacksRoom()).as("with a majority above the reserve").isFalse();
+
+        third.crash();
+        scheduler.runFor(2000);
+        assertThat(leaderLacksRoom()).as("with the third node down").isTrue();
+
+        third.start();
+        await(third::ready);
+        scheduler.runFor(1000);
+        assertThat(leaderLacksRoom()).as("with the third node back").isFalse();
+
+        third.stallDisk(60_000);
+        add();
+        scheduler.runFor(2000);
+        assertThat(leaderLacksRoom()).as("with the third disk hung").isTrue();
+
+        low.setDiskLow(false);
+        scheduler.runFor(2000);
+        assertThat(leaderLacksRoom()).as("with no disk at the reserve").isFalse();
+    }
+
+    private void found(int nodes) {
+        world = Product.worldOfLists(scheduler, nodes, (context, checkpoint) -> {
+            if (context.shard().equals(SHARD)) {
+                contexts.put(context.node(), context);
+            }
+            return new NumberList(context, checkpoint);
+        });
+        inspector = new Inspector(world);
+        add();
+        await(() -> world.nodes().stream().allMatch(Node::ready));
+    }
+
+    private Node enlist() {
+        return world.enlist(inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)));
+    }
+
+    private void drain(int node) {
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(node, Roster.Duty.DRAINED));
+        await(() -> world.node(node).reports().isEmpty());
+    }
+
+    private Node leader() {
+        return world.group(SHARD).leaders().getFirst().node();
+    }
+
+    private boolean leaderLacksRoom() {
+        return contexts.get(leader().id()).diskLow();
+    }
+
+    private void add() {
+        inspector.ask(SHARD, new NumberList.Add(added++, 100));
+    }
+
+    private void await(BooleanSupplier condition) {
+        assertThat(scheduler.runUntil(condition, Inspector.PATIENCE_MS))
+                .as(() -> world.groups().toString())
+                .isTrue();
+    }
+}
