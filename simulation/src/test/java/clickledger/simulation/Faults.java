@@ -66,6 +66,8 @@ final class Faults {
                 this::pause,
                 this::isolate,
                 this::cutOneWay,
+                this::silenceDataLanes,
+                this::stickLoop,
                 this::changeLeader,
                 this::cutAtRandom,
                 this::skewClock,
@@ -178,6 +180,18 @@ final class Faults {
         forAWhile(
                 node -> world.network().cut(node.id(), node.id() % world.nodes().size() + 1),
                 _ -> world.network().heal());
+    }
+
+    private void silenceDataLanes() {
+        forAWhile(
+                node -> world.nodes().stream()
+                        .filter(other -> other.id() != node.id() && scheduler.chance(0.8))
+                        .forEach(other -> world.network().silenceDataLane(node.id(), other.id())),
+                _ -> world.network().heal());
+    }
+
+    private void stickLoop() {
+        anyNode().stickLoop(pick(world.spec().allShards()), random.nextInt(8000));
     }
 
     private void changeLeader() {

@@ -69,7 +69,8 @@ record Inspector(World world) {
             check(
                     scheduler.nowMs() < deadlineMs,
                     LIVE_AFTER_HEALING,
-                    () -> what + " still gives " + (answered ? answer.resultNow() : answer + " from " + world.groups()));
+                    () -> what + " still gives "
+                            + (answered ? answer.resultNow() : answer + " from " + world.groups()));
             scheduler.runFor(POLL_MS);
         }
     }

@@ -1,5 +1,6 @@
 package clickledger.cluster.group;
 
+import clickledger.cluster.machine.Headway;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
@@ -45,6 +46,7 @@ public final class Leadership {
 
     private final ArrayDeque<CompletableFuture<Long>> reads = new ArrayDeque<>();
     private final ArrayDeque<RollCall> rollCalls = new ArrayDeque<>();
+    private Headway commits = new Headway(RaftNetwork.TICK_MS);
     private @Nullable Leader leader;
     private boolean ended;
 
@@ -127,7 +129,25 @@ public final class Leadership {
                 ? ownDiskLow
                 : lastHeard(voter).filter(last -> last.fitness().diskLow()).isPresent();
         Voters voters = raft.log().voters();
-        return voters.all().stream().anyMatch(low) && !voters.isQuorum(low.negate().and(this::stores));
+        return voters.all().stream().anyMatch(low)
+                && !voters.isQuorum(low.negate().and(this::stores));
+    }
+
+    /** For how long it has had entries to commit, and has committed none. */
+    public long stalledMs() {
+        return commits.stalledMs();
+    }
+
+    /** Whether the voters that answer, and say that they are fit to lead, are a quorum without this one. */
+    public boolean othersAreFit() {
+        List<MemberId> fit = followers()
+                .filter(follower -> follower.isAnswering()
+                        && lastHeard(follower.id())
+                                .filter(last -> last.fitness().fitToLead())
+                                .isPresent())
+                .map(Follower::id)
+                .toList();
+        return raft.log().voters().isQuorum(fit::contains);
     }
 
     /** Whether a follower that may be back soon still needs the entry at {@code index}. */
@@ -158,9 +178,10 @@ public final class Leadership {
     void tick() {
         if (leader != null) {
             for (Follower follower : leader.followers()) {
-                stored.computeIfAbsent(follower.id(), _ -> new Headway())
-                        .tick(follower.matchIndex(), raft.log().lastIndex());
+                stored.computeIfAbsent(follower.id(), _ -> new Headway(RaftNetwork.TICK_MS))
+                        .look(follower.matchIndex(), raft.log().lastIndex());
             }
+            commits.look(raft.log().commitIndex(), raft.log().lastIndex());
         }
     }
 
@@ -203,6 +224,7 @@ public final class Leadership {
             // What a member said before this term says little about it now.
             heard.clear();
             stored.clear();
+            commits = new Headway(RaftNetwork.TICK_MS);
             proposals.forEach(proposal -> proposal.onRefused().run());
             proposals.clear();
             reads.forEach(read -> loop.execute(() -> read.completeExceptionally(notLeader())));

@@ -31,10 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class RaftMember {
     public static final int MAX_ENTRY_BYTES = 16 << 20;
 
-    /** In ticks of 20 ms: followers stand after 320 ms of silence, 40 ms apart, and a leader gives up after 600 ms. */
-    private static final Tuning TUNING = new Tuning(16, 2, 12, 30, 10, 1 << 20, 32 << 20);
-
-    private static final long MAX_CACHED_BYTES = 64 << 20;
+    private static final long MAX_UNSYNCED_BYTES = 128 << 20;
     private static final int MAX_DEFERRED_APPENDS = 1024;
 
     private final ShardId shard;
@@ -58,6 +55,7 @@ public final class RaftMember {
     private long trimmedAwayIndex = -1;
     private long unsyncedBytes;
     private long leaderHeardMs;
+    private long acknowledgedIndex = -1;
 
     /** For how long it leaves a new group's first election to the founder that should lead. */
     private int courtesyTicks;
@@ -85,12 +83,13 @@ public final class RaftMember {
         this.machine = machine;
         this.network = network;
         sender = new Sender(machine.loop(), network, this::unreadable);
-        raft = new Raft(disk.self(), disk.takeStored(), TUNING, new Wiring());
+        Tuning tuning = tuning(network.memberBytes());
+        raft = new Raft(disk.self(), disk.takeStored(), tuning, new Wiring());
         leadership = new Leadership(raft, machine.loop(), this::step);
         status = new Status(raft.term(), false, raft.log().voters());
         releasedIndex = raft.log().lastIndex();
         leaderHeardMs = machine.loop().elapsedMs();
-        courtesyTicks = raft.log().voters().current().indexOf(raft.self()) > 0 ? TUNING.quorumTicks() : 0;
+        courtesyTicks = raft.log().voters().current().indexOf(raft.self()) > 0 ? tuning.quorumTicks() : 0;
         disk.start(this::synced, this::fail);
         network.join(this);
     }
@@ -127,6 +126,11 @@ public final class RaftMember {
 
     public long leaderSilenceMs() {
         return raft.leader() == null ? machine.loop().elapsedMs() - leaderHeardMs : 0;
+    }
+
+    /** The last committed entry that a leader knows to be on this member's disk. */
+    public long acknowledgedIndex() {
+        return acknowledgedIndex;
     }
 
     /** The weight of the committed entries that the replica has yet to apply. */
@@ -192,6 +196,11 @@ public final class RaftMember {
         return disk.close();
     }
 
+    /** In ticks of 20 ms: followers stand after 320 ms of silence, 40 ms apart, and a leader gives up after 600 ms. */
+    private static Tuning tuning(long memoryBytes) {
+        return new Tuning(16, 2, 12, 30, 10, Math.min(1 << 20, memoryBytes), Math.min(32 << 20, memoryBytes));
+    }
+
     static List<Integer> nodesOf(Voters voters) {
         return voters.all().stream().map(MemberId::node).distinct().sorted().toList();
     }
@@ -207,7 +216,7 @@ public final class RaftMember {
             raft.tick();
             leadership.tick();
             Leader leader = raft.leader();
-            if (leader != null && unsyncedBytes > 2 * MAX_CACHED_BYTES) {
+            if (leader != null && unsyncedBytes > MAX_UNSYNCED_BYTES) {
                 // The followers commit without this disk, so nothing else bounds what waits for it.
                 raft.stepDown();
             } else if (leader != null && heartbeat) {
@@ -231,6 +240,7 @@ public final class RaftMember {
                 return;
             }
             leaderHeardMs = machine.loop().elapsedMs();
+            acknowledgedIndex = Math.max(acknowledgedIndex, heartbeat.commitIndex());
         }
         Runnable receipt = () -> raft.receive(from, message);
         if (!(message instanceof Message.Append) || (deferred.isEmpty() && backlogBytes() <= maxBacklogBytes)) {
@@ -281,7 +291,7 @@ public final class RaftMember {
         releasedIndex = Math.max(releasedIndex, log().baseIndex());
         while (releasedIndex < log().lastIndex()
                 && (releasedIndex < neededAfter
-                        || log().bytesBetween(releasedIndex, log().lastIndex()) > MAX_CACHED_BYTES)) {
+                        || log().bytesBetween(releasedIndex, log().lastIndex()) > network.memberBytes())) {
             if (log().entry(++releasedIndex) instanceof Entry.Command(long _, LogPayload payload)) {
                 payload.release();
             }

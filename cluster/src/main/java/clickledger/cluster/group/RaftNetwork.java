@@ -22,6 +22,10 @@ public final class RaftNetwork {
     /** More than this leaves in several messages. */
     private static final long MESSAGE_BYTES = 4 << 20;
 
+    private static final long MIN_MEMBER_BYTES = 256 << 10;
+    private static final long MAX_MEMBER_BYTES = 64 << 20;
+
+    private final long memberBytes;
     private final NodeLoop loop;
     private final Transport transport;
     private final Map<ShardId, RaftMember> members = new LinkedHashMap<>();
@@ -36,7 +40,9 @@ public final class RaftNetwork {
         long sizeBytes;
     }
 
-    public RaftNetwork(NodeLoop loop, Transport transport) {
+    /** @param memoryBytes for the entries that the members keep in memory, and again for those on the way to one follower */
+    public RaftNetwork(NodeLoop loop, Transport transport, long memoryBytes, int shards) {
+        memberBytes = Math.clamp(memoryBytes / shards, MIN_MEMBER_BYTES, MAX_MEMBER_BYTES);
         this.loop = loop;
         this.transport = transport;
         transport.serve(Letters.class, (from, letters) -> {
@@ -49,6 +55,11 @@ public final class RaftNetwork {
 
     public void close() {
         closed = true;
+    }
+
+    /** One member's share of the memory. A follower that lags does so in all its shards at once. */
+    long memberBytes() {
+        return memberBytes;
     }
 
     void join(RaftMember member) {

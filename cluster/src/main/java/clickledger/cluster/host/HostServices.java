@@ -21,6 +21,7 @@ record HostServices(
         RaftNetwork raft,
         DiskIdentity identity,
         DiskSpace space,
+        ReadProbe reads,
         Incidents incidents,
         MendHistory mends,
         Pacer catchUpPace) {

@@ -20,6 +20,16 @@ final class LeaderSpread {
 
     private static final long MOVE_GAP_MS = 1000;
 
+    /** A node may seem fit and still fail as a leader. So the wait before it gets the same lead again doubles each time. */
+    private static final long FIRST_REPEAT_MS = 30_000;
+
+    private static final long MAX_REPEAT_MS = 16 * 60_000;
+
+    private record Move(ShardId shard, int node) {}
+
+    private record Made(long atMs, long waitMs) {}
+
+    private final Map<Move, Made> moves = new HashMap<>();
     private final HostServices services;
     private boolean leaving;
     private long nextLookMs;
@@ -62,13 +72,22 @@ final class LeaderSpread {
         Map<Integer, Long> leads = leads(shard.kind());
         long own = leads.getOrDefault(services.self(), 0L);
         List<Integer> founders = services.placement().nodes(shard);
+        moves.values().removeIf(made -> nowMs - made.atMs() > 4 * made.waitMs());
         Optional<MemberId> better = leadership.successors(MIN_FIT_MS).stream()
+                .filter(peer -> {
+                    Made last = moves.get(new Move(shard, peer.node()));
+                    return last == null || nowMs - last.atMs() >= last.waitMs();
+                })
                 .filter(peer ->
                         own - leads.getOrDefault(peer.node(), 0L) >= (founders.indexOf(peer.node()) == 0 ? 1 : 2))
                 .min(Comparator.comparing((MemberId peer) -> leads.getOrDefault(peer.node(), 0L))
                         .thenComparing(peer -> founders.indexOf(peer.node()) != 0));
         if (better.isPresent()) {
             nextLookMs = nowMs + MOVE_GAP_MS;
+            moves.merge(
+                    new Move(shard, better.get().node()),
+                    new Made(nowMs, FIRST_REPEAT_MS),
+                    (last, _) -> new Made(nowMs, Math.min(MAX_REPEAT_MS, 2 * last.waitMs())));
         }
         return better;
     }

@@ -5,6 +5,7 @@ import clickledger.cluster.group.Fitness;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.Membership;
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.machine.Headway;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import java.util.concurrent.CompletableFuture;
@@ -21,11 +22,14 @@ final class MemberWatch {
     private static final long SECOND_MS = 1000;
     private static final long LEADER_SILENCE_MS = 3000;
 
-    /** A log in which a write has waited this long is on a stalled disk. */
+    /** A disk on which a read or a write of the log has waited this long has stalled. */
     private static final long STALL_MS = 500;
 
     /** A transfer waits for the last commit, which may need a follower that lacks entries from the stalled disk. */
     private static final long STEP_DOWN_MS = 1500;
+
+    /** How much longer than a disk one task of a replica may take, since it may have to wait for a core. */
+    private static final long TASK_ALLOWANCE_MS = 1000;
 
     private static final long UNFIT_AFTER_STALL_MS = 10_000;
     private static final long MAX_FIT_BACKLOG_BYTES = 16 << 20;
@@ -49,6 +53,8 @@ final class MemberWatch {
     /** A leader's word that this member votes, with what was committed by then. */
     private @Nullable Admission admission;
 
+    private final Headway tasks = new Headway(RaftHost.CHECK_MS);
+    private String stall = "";
     private long stalledMs;
     private long nextTrimMs;
 
@@ -60,7 +66,11 @@ final class MemberWatch {
         this.member = member;
         this.spread = spread;
         leadership = member.leadership();
-        membership = new Membership(member, services.loop(), services.transport(), node -> services.shards().servingNodes(keeper.shard).contains(node));
+        membership = new Membership(
+                member,
+                services.loop(),
+                services.transport(),
+                node -> services.shards().servingNodes(keeper.shard).contains(node));
         stalledMs = services.nowMs() - UNFIT_AFTER_STALL_MS;
         nextTrimMs = services.nowMs();
         // On a full disk the log is opened again and again, and its first letters must not claim room.
@@ -121,6 +131,12 @@ final class MemberWatch {
     }
 
     private void checkLeading(@Nullable ReplicaRun run) {
+        long standingMs = checkStalls(run);
+        if (leadership.stalledMs() >= STEP_DOWN_MS && leadership.othersAreFit()) {
+            noteStall("its entries do not reach the others");
+            LOG.warn("{} gives up its lead: {}", keeper.shard, stall);
+            leadership.stepDown();
+        }
         String flaw = flaw(run);
         boolean diskLow = services.space().isLow();
         member.setFitness(
@@ -137,7 +153,7 @@ final class MemberWatch {
         } else {
             spread.successor(keeper.shard, leadership).ifPresent(successor -> {
                 LOG.info("{} passes its lead to node {}: {}", keeper.shard, successor.node(), flaw);
-                if (member.disk().unsyncedForMs() < STEP_DOWN_MS) {
+                if (standingMs < STEP_DOWN_MS) {
                     leadership.transfer(successor);
                 } else {
                     leadership.stepDown();
@@ -146,13 +162,32 @@ final class MemberWatch {
         }
     }
 
+    /** Gives for how long the disk or the replica has stood still. */
+    private long checkStalls(@Nullable ReplicaRun run) {
+        if (run != null && run.isServing()) {
+            tasks.look(run.loop.tasksEnded(), run.loop.tasksBegun());
+        } else {
+            tasks.look(0, 0);
+        }
+        long diskMs = Math.max(member.disk().unsyncedForMs(), services.reads().stalledMs());
+        long loopMs = tasks.stalledMs() - TASK_ALLOWANCE_MS;
+        if (diskMs >= STALL_MS) {
+            noteStall("its disk has stalled");
+        } else if (loopMs >= STALL_MS) {
+            noteStall("its replica stands still");
+        }
+        return Math.max(diskMs, loopMs);
+    }
+
+    private void noteStall(String what) {
+        stall = what;
+        stalledMs = services.nowMs();
+    }
+
     /** Why another replica should lead, if there is one without a flaw. */
     private @Nullable String flaw(@Nullable ReplicaRun run) {
-        if (member.disk().unsyncedForMs() >= STALL_MS) {
-            stalledMs = services.nowMs();
-        }
         if (services.nowMs() - stalledMs < UNFIT_AFTER_STALL_MS) {
-            return "its disk has stalled";
+            return stall;
         }
         if (spread.isLeaving()) {
             return "its node is stopping";

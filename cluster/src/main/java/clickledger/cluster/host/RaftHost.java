@@ -37,8 +37,9 @@ import org.slf4j.LoggerFactory;
 
 /** Runs this node's replicas under Raft, and finds out which ones it should have. Its own work runs on the node's loop. */
 public final class RaftHost implements ReplicaHost {
+    static final long CHECK_MS = 100;
+
     private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
-    private static final long CHECK_MS = 100;
     private static final long HAND_OVER_MS = 2000;
     private static final long HAND_OVER_POLL_MS = 20;
 
@@ -46,6 +47,7 @@ public final class RaftHost implements ReplicaHost {
     private final NodeLoop loop;
     private final Function<ShardId, Replica.Factory> factories;
     private final LeaderSpread spread;
+    private final Laggards laggards;
     private final Map<ShardId, ReplicaKeeper> keepers = new ConcurrentHashMap<>();
 
     /** No replica starts before it is settled whether this disk founds any. */
@@ -62,6 +64,7 @@ public final class RaftHost implements ReplicaHost {
         this.factories = factories;
         loop = services.loop();
         spread = new LeaderSpread(services);
+        laggards = new Laggards(services);
     }
 
     /**
@@ -87,9 +90,14 @@ public final class RaftHost implements ReplicaHost {
                 transport,
                 peers,
                 shards,
-                new RaftNetwork(machine.loop(), transport),
+                new RaftNetwork(
+                        machine.loop(),
+                        transport,
+                        Runtime.getRuntime().maxMemory() / 8,
+                        config.spec().allShards().size()),
                 identity,
                 new DiskSpace(machine.data(), config.settings().get(Setting.DISK_RESERVE)),
+                new ReadProbe(machine),
                 new Incidents(),
                 new MendHistory(machine),
                 new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE)));
@@ -136,7 +144,8 @@ public final class RaftHost implements ReplicaHost {
                         unsettled.stream().map(RaftHost::notServing),
                         keepers.values().stream()
                                 .filter(keeper -> !unsettled.contains(keeper.shard))
-                                .flatMap(keeper -> keeper.report().stream()))
+                                .flatMap(keeper -> keeper.report().stream())
+                                .map(laggards::correct))
                 .toList();
     }
 
@@ -196,6 +205,9 @@ public final class RaftHost implements ReplicaHost {
         }));
         Scrubber scrubber = new Scrubber(services, this::runs);
         every(CHECK_MS, () -> keepers.values().forEach(ReplicaKeeper::check));
+        every(CHECK_MS, services.reads()::check);
+        afterEach(500, services.reads()::read);
+        every(Laggards.CHECK_MS, () -> laggards.check(runs()));
         every(1000, this::findLostReplicas);
         afterEach(500, () -> loop.blocking(Executors.callable(services.space()::measure)));
         afterEach(200, scrubber::checkSuspects);

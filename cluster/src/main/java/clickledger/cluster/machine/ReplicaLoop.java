@@ -24,6 +24,11 @@ public interface ReplicaLoop extends Loop {
 
     boolean isStopped();
 
+    long tasksBegun();
+
+    /** One less than {@link #tasksBegun} while a task runs. */
+    long tasksEnded();
+
     /** No task and no work starts after this call. */
     void stop();
 

@@ -9,6 +9,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
@@ -22,6 +23,8 @@ final class ThreadLoop implements ReplicaLoop {
     /** Held for reading by all work on other threads, so that stopping can wait for it. */
     private final ReentrantReadWriteLock offLoop = new ReentrantReadWriteLock();
 
+    private final AtomicLong tasksBegun = new AtomicLong();
+    private final AtomicLong tasksEnded = new AtomicLong();
     private volatile boolean stopped;
 
     ThreadLoop(String name, Workers workers, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage) {
@@ -69,6 +72,16 @@ final class ThreadLoop implements ReplicaLoop {
     }
 
     @Override
+    public long tasksBegun() {
+        return tasksBegun.get();
+    }
+
+    @Override
+    public long tasksEnded() {
+        return tasksEnded.get();
+    }
+
+    @Override
     public void stop() {
         stopped = true;
     }
@@ -93,12 +106,14 @@ final class ThreadLoop implements ReplicaLoop {
         if (stopped) {
             return;
         }
+        tasksBegun.incrementAndGet();
         try {
             task.run();
         } catch (Throwable failure) {
             stop();
             onFailure.accept(failure);
         }
+        tasksEnded.incrementAndGet();
     }
 
     private <T> CompletableFuture<T> submit(Executor pool, Callable<T> work) {

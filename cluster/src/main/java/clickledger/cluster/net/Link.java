@@ -51,6 +51,7 @@ final class Link {
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final List<Frame> unposted = new ArrayList<>();
     private @Nullable Channel channel;
+    private @Nullable SilenceWatch watch;
     private boolean lookingUp;
     private boolean connected;
 
@@ -112,8 +113,7 @@ final class Link {
 
     private void begin(Frame frame, CompletableFuture<Object> answer, long timeoutMs) {
         long callId = frame.callId();
-        ScheduledFuture<?> timer =
-                loop.schedule(() -> fail(callId, "did not answer in time"), timeoutMs, TimeUnit.MILLISECONDS);
+        ScheduledFuture<?> timer = loop.schedule(() -> expire(callId, answer), timeoutMs, TimeUnit.MILLISECONDS);
         Call call = new Call(frame, answer, timer);
         calls.put(callId, call);
         if (channel == null) {
@@ -163,6 +163,8 @@ final class Link {
                         if (tls != null) {
                             opened.pipeline().addLast(tls.newHandler(opened.alloc()));
                         }
+                        watch = new SilenceWatch(opened, hello, () -> !calls.isEmpty());
+                        opened.pipeline().addLast(watch);
                         FrameCodec.addForCaller(opened);
                         opened.pipeline().addLast(new Answers());
                     }
@@ -180,6 +182,7 @@ final class Link {
 
     private void opened(Channel opened) {
         connected = true;
+        Objects.requireNonNull(watch).start();
         opened.closeFuture().addListener(_ -> closed("closed the connection"));
         opened.writeAndFlush(Frame.of(0, hello)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         List.copyOf(calls.values()).forEach(call -> send(opened, call));
@@ -198,6 +201,7 @@ final class Link {
     private void write(Channel to, Frame frame) {
         long sizeBytes = frame.sizeBytes();
         to.writeAndFlush(frame).addListener(_ -> unsentBytes.addAndGet(-sizeBytes));
+        Objects.requireNonNull(watch).wrote(sizeBytes);
     }
 
     private void closed(String why) {
@@ -208,9 +212,17 @@ final class Link {
         new ArrayList<>(calls.keySet()).forEach(callId -> fail(callId, why));
     }
 
+    private void expire(long callId, CompletableFuture<Object> answer) {
+        fail(callId, "did not answer in time");
+        // A long answer may have come, and still wait for a thread to decode it.
+        answer.completeExceptionally(
+                new Refusal(Refusal.Code.UNKNOWN, "node " + hello.toNode() + "'s answer was not read in time"));
+    }
+
     private void fail(long callId, String why) {
-        Call call = end(callId);
+        Call call = calls.remove(callId);
         if (call != null) {
+            call.timer.cancel(false);
             Refusal.Code code = call.unsent == null ? Refusal.Code.UNKNOWN : Refusal.Code.UNAVAILABLE;
             if (call.unsent != null) {
                 unsentBytes.addAndGet(-call.unsent.sizeBytes());
@@ -218,14 +230,6 @@ final class Link {
             }
             call.answer.completeExceptionally(new Refusal(code, "node " + hello.toNode() + " " + why));
         }
-    }
-
-    private @Nullable Call end(long callId) {
-        Call call = calls.remove(callId);
-        if (call != null) {
-            call.timer.cancel(false);
-        }
-        return call;
     }
 
     private static final class Call {
@@ -249,18 +253,22 @@ final class Link {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-            Call call = end(frame.callId());
+            if (frame.callId() == SilenceWatch.PROBE) {
+                Objects.requireNonNull(watch).answered();
+            }
+            Call call = calls.remove(frame.callId());
             if (call == null) {
                 return;
             }
             if (frame.head().length < LONG_ANSWER_BYTES) {
-                complete(call.answer, frame);
+                complete(call, frame);
             } else {
-                decoders.execute(() -> complete(call.answer, frame));
+                decoders.execute(() -> complete(call, frame));
             }
         }
 
-        private void complete(CompletableFuture<Object> answer, Frame frame) {
+        private void complete(Call call, Frame frame) {
+            call.timer.cancel(false);
             Object message;
             try {
                 message = frame.message();
@@ -268,9 +276,9 @@ final class Link {
                 message = new Refused(Refusal.Code.UNKNOWN, "node " + hello.toNode() + "'s answer is unreadable: " + e);
             }
             if (message instanceof Refused refused) {
-                answer.completeExceptionally(new Refusal(refused.code(), refused.message()));
+                call.answer.completeExceptionally(new Refusal(refused.code(), refused.message()));
             } else {
-                answer.complete(message);
+                call.answer.complete(message);
             }
         }
 

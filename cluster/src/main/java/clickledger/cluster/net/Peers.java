@@ -43,6 +43,7 @@ public final class Peers {
     private final Rounds rounds;
     private final long bootId;
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> heardMs = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> answering = new ConcurrentHashMap<>();
     private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
@@ -136,6 +137,19 @@ public final class Peers {
         return node == null ? OptionalInt.empty() : OptionalInt.of(node);
     }
 
+    /** How far the leaders that were heard lately have got, also those that this node hears but cannot reach. */
+    public Map<ShardId, Long> appliedByLeaders() {
+        Map<ShardId, Long> indexes = new HashMap<>();
+        latest.forEach((node, heartbeat) -> {
+            if (node != self() && loop.elapsedMs() - heardMs.getOrDefault(node, 0L) < TIMEOUT_MS) {
+                heartbeat.replicas().stream()
+                        .filter(ReplicaReport::leading)
+                        .forEach(leader -> indexes.merge(leader.shard(), leader.appliedIndex(), Math::max));
+            }
+        });
+        return indexes;
+    }
+
     public void onLeadersChanged(Runnable listener) {
         leaderListeners.add(listener);
     }
@@ -213,6 +227,7 @@ public final class Peers {
     }
 
     private void note(int node, Heartbeat heartbeat) {
+        heardMs.put(node, loop.elapsedMs());
         boolean[] claimsChanged = {false};
         latest.compute(node, (_, known) -> {
             if (known != null && known.bootId() == heartbeat.bootId() && known.sequence() > heartbeat.sequence()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.ManualNodeLoop;
+import clickledger.raft.Entry;
 import clickledger.raft.MemberId;
 import clickledger.raft.Voters;
 import java.io.IOException;
@@ -81,6 +82,23 @@ class RaftMemberTest {
         }
     }
 
+    @Test
+    void aFollowerThatStoresNothingHoldsOnlyTheShardsShareOfMemory() {
+        TestMember stalled = group.getLast();
+        stalled.stallDisk();
+        int entryBytes = 100_000;
+        for (int i = 0; i < 50; i++) {
+            long index = propose(new byte[entryBytes]);
+            loop.runUntil(() -> leader.appliedIndex() == index);
+        }
+        loop.runFor(100);
+
+        assertThat(cachedBytes(leader)).isBetween(1L, TestMember.MEMORY_BYTES);
+        assertThat(cachedBytes(stalled)).isBetween(1L, TestMember.MEMORY_BYTES + entryBytes);
+        stalled.resumeDisk();
+        loop.runUntil(() -> stalled.appliedIndex() == leader.appliedIndex());
+    }
+
     /** Its node's present incarnation is silent too, so only the newcomer's absence keeps it out. */
     @Test
     void aNewcomerThatIsGoneNeverVotesAndIsGivenUpUnderLoad() {
@@ -117,6 +135,17 @@ class RaftMemberTest {
 
         doubted.notVouchedForBy.clear();
         loop.runUntil(() -> doubted.appliedIndex() == index);
+    }
+
+    private static long cachedBytes(TestMember member) {
+        long bytes = 0;
+        for (long index = 1; index <= member.raft.log().lastIndex(); index++) {
+            if (member.raft.log().entry(index) instanceof Entry.Command(long _, LogPayload payload)
+                    && payload.cached() != null) {
+                bytes += payload.sizeBytes();
+            }
+        }
+        return bytes;
     }
 
     private boolean isTaught(MemberId member) {

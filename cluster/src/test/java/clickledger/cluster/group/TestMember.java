@@ -26,6 +26,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** A member with its real log and network, on a loop that it shares with its fellows. It applies each entry at once. */
 final class TestMember implements Transport, PhysicalLog.Witnesses, StateMachine {
+    static final long MEMORY_BYTES = 1 << 20;
+    private static final int SHARDS = 25;
+
     final RaftMember raft;
     final List<byte[]> commands = new ArrayList<>();
     final Set<Integer> notVouchedForBy = new HashSet<>();
@@ -55,7 +58,8 @@ final class TestMember implements Transport, PhysicalLog.Witnesses, StateMachine
                 new Class<?>[] {Machine.class},
                 (_, method, _) -> method.getName().equals("loop") ? loop : random);
         PhysicalLog log = new PhysicalLog(recovered, 1, stalling, this, 1 << 16);
-        raft = new RaftMember(ShardId.click(0), log, machine, new RaftNetwork(loop, this));
+        raft = new RaftMember(
+                ShardId.click(0), log, machine, new RaftNetwork(loop, this, SHARDS * MEMORY_BYTES, SHARDS));
         raft.attach(this);
     }
 

@@ -35,7 +35,9 @@ public final class Founders {
         nodes.add(node.id());
         world.scheduler()
                 .check(
-                        !next.agreed() || world.definition().founders().stream().allMatch(founder -> nodes.contains(founder.id())),
+                        !next.agreed()
+                                || world.definition().founders().stream()
+                                        .allMatch(founder -> nodes.contains(founder.id())),
                         Invariant.ONE_FOUNDING,
                         () -> "node " + node.id() + " takes " + next.disks() + " for agreed, which only " + nodes
                                 + " have recorded");

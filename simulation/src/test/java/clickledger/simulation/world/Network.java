@@ -25,6 +25,7 @@ public final class Network {
 
     private final Scheduler scheduler;
     private final Set<Link> cut = new HashSet<>();
+    private final Set<Link> withoutData = new HashSet<>();
     private double trouble;
     private long heldUntilMs;
     private long calmSinceMs;
@@ -44,12 +45,19 @@ public final class Network {
         cut.add(new Link(from, to));
     }
 
+    /** Heartbeats and votes still pass, but no new connection on the data lane does any better. */
+    public void silenceDataLane(int from, int to) {
+        scheduler.trace(() -> "no data gets from node " + from + " to node " + to);
+        withoutData.add(new Link(from, to));
+    }
+
     public void heal() {
         scheduler.trace(() -> "the network heals");
-        if (!cut.isEmpty()) {
+        if (!cut.isEmpty() || !withoutData.isEmpty()) {
             troubledUntil(0);
         }
         cut.clear();
+        withoutData.clear();
     }
 
     /** Cuts the node off from the others, both ways. */
@@ -64,7 +72,9 @@ public final class Network {
 
     /** For how long it has carried every message promptly. */
     long calmForMs() {
-        return cut.isEmpty() && trouble == 0 ? Math.max(0, scheduler.nowMs() - calmSinceMs) : 0;
+        return cut.isEmpty() && withoutData.isEmpty() && trouble == 0
+                ? Math.max(0, scheduler.nowMs() - calmSinceMs)
+                : 0;
     }
 
     /** A dead leader's late heartbeats put off an election, so the trouble lasts until the last held message has come. */
@@ -78,7 +88,7 @@ public final class Network {
     }
 
     void post(int from, int to, Request<?> request, Function<Request<?>, CompletableFuture<?>> server) {
-        sendRequest(from, to, () -> {
+        sendRequest(from, to, request, () -> {
             var _ = server.apply(from == to ? request : copy(request));
         });
     }
@@ -106,7 +116,7 @@ public final class Network {
                                 }
                             }));
                 });
-        sendRequest(from, to, serve);
+        sendRequest(from, to, request, serve);
         scheduler.after(Math.min(timeoutMs, SILENCE_MS), () -> {
             if (!answer.isDone()) {
                 if (from == OUTSIDE) {
@@ -119,7 +129,10 @@ public final class Network {
     }
 
     /** A client's repeats are its own retries, so that "certainly not stored" can be checked. */
-    private void sendRequest(int from, int to, Runnable arrival) {
+    private void sendRequest(int from, int to, Request<?> request, Runnable arrival) {
+        if (request.lane() == Request.Lane.DATA && withoutData.contains(new Link(from, to))) {
+            return;
+        }
         send(from, to, arrival);
         if (from != OUTSIDE && from != to && scheduler.chance(trouble)) {
             scheduler.after(scheduler.random().nextInt(LONGEST_DELAY_MS), () -> send(from, to, arrival));

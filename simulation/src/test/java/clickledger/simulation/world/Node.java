@@ -6,6 +6,7 @@ import clickledger.cluster.config.Settings;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -53,6 +54,7 @@ public final class Node {
     private long skewMs;
     private double lateApplying;
     private long stalledUntilMs;
+    private long stuckUntilMs;
 
     /** The last change in what is wrong with it. */
     private long disturbedMs;
@@ -257,6 +259,13 @@ public final class Node {
         stalledUntilMs = Math.max(stalledUntilMs, scheduler.nowMs() + forMs);
     }
 
+    /** The replica's loop stands in one task for this long. */
+    public void stickLoop(ShardId shard, long forMs) {
+        trace("has a loop of " + shard + " that sticks for " + forMs + " ms");
+        stuckUntilMs = Math.max(stuckUntilMs, scheduler.nowMs() + forMs);
+        program().ifPresent(running -> running.stickLoop(shard.toString(), forMs));
+    }
+
     /** How often its replicas put off the next entry, as they do when their background work is behind. */
     public void setLateApplying(double share) {
         lateApplying = share;
@@ -337,14 +346,17 @@ public final class Node {
                 || (predecessor != null && predecessor.program != null);
         return troubled
                 ? 0
-                : Math.clamp(scheduler.nowMs() - Math.max(disturbedMs, stalledUntilMs), 0, world.msSinceSkip());
+                : Math.clamp(
+                        scheduler.nowMs() - Math.max(disturbedMs, Math.max(stalledUntilMs, stuckUntilMs)),
+                        0,
+                        world.msSinceSkip());
     }
 
     /** Whether a write may have waited for long within this time. */
     boolean wasHeldUp(long withinMs) {
         long sinceMs = scheduler.nowMs() - withinMs;
         return heldUpMs > sinceMs
-                || stalledUntilMs > Math.max(0, sinceMs)
+                || Math.max(stalledUntilMs, stuckUntilMs) > Math.max(0, sinceMs)
                 || world.msSinceSkip() < Math.min(withinMs, scheduler.nowMs());
     }
 

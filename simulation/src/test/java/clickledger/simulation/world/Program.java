@@ -14,9 +14,12 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
@@ -36,6 +39,7 @@ final class Program implements Machine {
     private final clickledger.cluster.machine.Disk config;
     private final List<Runnable> deferred = new ArrayList<>();
     private final Set<Replica> openReplicas = new LinkedHashSet<>();
+    private final Map<String, SimulatedLoop> replicaLoops = new HashMap<>();
     private RosterCopy roster;
     private Replication replication;
     private boolean alive = true;
@@ -96,7 +100,7 @@ final class Program implements Machine {
     @Override
     public ReplicaLoop newReplicaLoop(
             String name, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage) {
-        return new SimulatedLoop(
+        SimulatedLoop fresh = new SimulatedLoop(
                 scheduler,
                 this,
                 scheduler::nowMs,
@@ -107,6 +111,12 @@ final class Program implements Machine {
                 },
                 onDamage,
                 () -> {});
+        replicaLoops.put(name, fresh);
+        return fresh;
+    }
+
+    void stickLoop(String name, long forMs) {
+        Optional.ofNullable(replicaLoops.get(name)).ifPresent(stuck -> stuck.stick(forMs));
     }
 
     @Override

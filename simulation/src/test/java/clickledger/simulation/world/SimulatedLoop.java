@@ -6,6 +6,8 @@ import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -22,6 +24,10 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
     private final Runnable afterTask;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
+    /** What has come due while the loop is stuck, or null. */
+    private List<Runnable> held;
+
+    private long tasksEnded;
     private boolean stopped;
 
     SimulatedLoop(
@@ -93,7 +99,36 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
         return program.loop().blocking(Executors.callable(last));
     }
 
+    @Override
+    public long tasksBegun() {
+        return tasksEnded + (held == null ? 0 : 1);
+    }
+
+    @Override
+    public long tasksEnded() {
+        return tasksEnded;
+    }
+
+    /** As if a task took this long. */
+    void stick(long forMs) {
+        if (held == null) {
+            held = new ArrayList<>();
+            scheduler.after(
+                    forMs,
+                    () -> program.run(() -> {
+                        List<Runnable> due = held;
+                        held = null;
+                        due.forEach(task -> schedule(0, task));
+                    }));
+        }
+    }
+
     private void run(Runnable task) {
+        if (held != null) {
+            held.add(task);
+            return;
+        }
+        tasksEnded++;
         try {
             if (!stopped) {
                 task.run();

@@ -1,0 +1,94 @@
+package clickledger.cluster.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Closes a connection that is in use and passes nothing, which TCP would notice only after many minutes, or never. It puts probes
+ * between the messages, so a connection that is slow but moves keeps answering. It runs on the connection's thread.
+ */
+final class SilenceWatch extends ChannelInboundHandlerAdapter {
+    /** The call number of a probe. */
+    static final long PROBE = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(SilenceWatch.class);
+    private static final long TICK_MS = 500;
+    private static final long PATIENCE_MS = 1500;
+    private static final long PROBE_EVERY_BYTES = 128 << 10;
+
+    /** A probe gets the time that the bytes before it would take at 1 Mbit/s. */
+    private static final long SLOWEST_BYTES_PER_MS = 125;
+
+    private final Channel channel;
+    private final Hello hello;
+    private final BooleanSupplier awaitsAnswers;
+
+    /** For each unanswered probe, the bytes between it and the one before. */
+    private final ArrayDeque<Long> probes = new ArrayDeque<>();
+
+    private long unprobedBytes;
+
+    /** Counted in ticks, so that a pause of this process closes nothing. */
+    private long silentMs;
+
+    SilenceWatch(Channel channel, Hello hello, BooleanSupplier awaitsAnswers) {
+        this.channel = channel;
+        this.hello = hello;
+        this.awaitsAnswers = awaitsAnswers;
+    }
+
+    void start() {
+        var ticks = channel.eventLoop().scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> ticks.cancel(false));
+    }
+
+    void wrote(long bytes) {
+        unprobedBytes += bytes;
+        if (unprobedBytes >= PROBE_EVERY_BYTES) {
+            probe();
+        }
+    }
+
+    void answered() {
+        probes.poll();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        silentMs = 0;
+        context.fireChannelRead(bytes);
+    }
+
+    private void tick() {
+        SslHandler ssl = channel.pipeline().get(SslHandler.class);
+        if (ssl != null && !ssl.handshakeFuture().isDone()) {
+            return;
+        }
+        if (probes.isEmpty()) {
+            if (unprobedBytes > 0 || awaitsAnswers.getAsBoolean()) {
+                probe();
+            }
+            return;
+        }
+        silentMs += TICK_MS;
+        if (silentMs > PATIENCE_MS + probes.getFirst() / SLOWEST_BYTES_PER_MS) {
+            LOG.warn("a connection to node {} has passed nothing for {} ms, and is replaced", hello.toNode(), silentMs);
+            // Past TLS, whose farewell would wait behind all that is stuck.
+            var _ = channel.pipeline().firstContext().close();
+        }
+    }
+
+    /** It is the greeting again. Every release refuses that at once, and a refusal is all the answer that is needed. */
+    private void probe() {
+        probes.add(unprobedBytes);
+        unprobedBytes = 0;
+        var _ = channel.writeAndFlush(Frame.of(PROBE, hello));
+    }
+}

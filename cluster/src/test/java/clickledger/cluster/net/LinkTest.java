@@ -1,0 +1,167 @@
+package clickledger.cluster.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.config.Member;
+import clickledger.cluster.machine.LocalMachine;
+import clickledger.core.io.Format;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
+import io.netty.channel.group.DefaultChannelGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One link to a real node's port, through a proxy. */
+class LinkTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    private final LocalMachine machine = new LocalMachine(Path.of("unused"), Path.of("unused"), InstantSource.system());
+    private final List<Member> members = List.of(new Member(1, "", "", ""), new Member(2, "", "", ""));
+    private final PeerTransport callee = new PeerTransport(2, "test", new Directory(2, 0, members), null, machine);
+    private final List<Socket> accepted = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Done> noted = new CompletableFuture<>();
+    private ServerSocket proxy;
+
+    /** So many of the first connections pass nothing more. */
+    private volatile int silent;
+
+    private volatile long pauseMs;
+
+    @Format("test.link-test.note")
+    record Note(String text) implements Request<Done> {}
+
+    @Format("test.link-test.echo")
+    record Echo(String text, long afterMs) implements Request<Echo> {}
+
+    @BeforeEach
+    void start() throws IOException {
+        int port;
+        try (ServerSocket free = new ServerSocket(0, 1, LOOPBACK)) {
+            port = free.getLocalPort();
+        }
+        callee.listen(new InetSocketAddress(LOOPBACK, port));
+        callee.serve(Note.class, (_, note) -> {
+            if (note.text().equals("last")) {
+                noted.complete(Done.DONE);
+            }
+            return CompletableFuture.completedFuture(Done.DONE);
+        });
+        callee.serve(
+                Echo.class,
+                (_, echo) ->
+                        new CompletableFuture<Echo>().completeOnTimeout(echo, echo.afterMs(), TimeUnit.MILLISECONDS));
+        proxy = new ServerSocket(0, 10, LOOPBACK);
+        Thread.startVirtualThread(() -> forwardTo(port));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        proxy.close();
+        machine.close();
+    }
+
+    @Test
+    void aSilentConnectionIsReplacedThoughNobodyAwaitsAnAnswer() {
+        Link link = link(Runnable::run);
+        assertThat(link.call(new Note("first"), PATIENCE.toMillis())).succeedsWithin(PATIENCE);
+        silent = 1;
+
+        Awaitility.await().atMost(PATIENCE).until(() -> {
+            link.send(new Note("last"));
+            return noted.isDone();
+        });
+    }
+
+    @Test
+    void aCallOnASilentConnectionFailsLongBeforeItsTimeout() {
+        silent = 1;
+        Link link = link(Runnable::run);
+
+        assertThat(codeOf(link.call(new Note("first"), 100 * PATIENCE.toMillis())))
+                .succeedsWithin(PATIENCE)
+                .isEqualTo(Refusal.Code.UNKNOWN);
+        assertThat(link.call(new Note("last"), PATIENCE.toMillis())).succeedsWithin(PATIENCE);
+    }
+
+    /** Either alone takes longer than a silent connection is given. */
+    @Test
+    void aSlowConnectionAndASlowAnswerAreLeftToFinish() {
+        pauseMs = 15;
+        Link link = link(Runnable::run);
+
+        assertThat(link.call(new Note("x".repeat(4 << 20)), PATIENCE.toMillis()))
+                .succeedsWithin(PATIENCE);
+        assertThat(link.call(new Echo("", 3500), PATIENCE.toMillis())).succeedsWithin(PATIENCE);
+        assertThat(accepted).hasSize(1);
+    }
+
+    @Test
+    void aLongAnswerThatNoThreadDecodesTimesOut() {
+        Link link = link(_ -> {});
+
+        assertThat(codeOf(link.call(new Echo("x".repeat(64 << 10), 0), 2000)))
+                .succeedsWithin(PATIENCE)
+                .isEqualTo(Refusal.Code.UNKNOWN);
+    }
+
+    private static CompletableFuture<Refusal.Code> codeOf(CompletableFuture<?> call) {
+        return call.handle((_, failure) -> Refusal.of(failure).code());
+    }
+
+    private Link link(Executor decoders) {
+        return new Link(
+                machine.peerThreads().next(),
+                new Directory(1, 0, members).hello("test", 2),
+                () -> CompletableFuture.completedFuture((InetSocketAddress) proxy.getLocalSocketAddress()),
+                null,
+                new DefaultChannelGroup(machine.peerThreads().next()),
+                decoders);
+    }
+
+    private void forwardTo(int port) {
+        try {
+            while (true) {
+                Socket near = proxy.accept();
+                Socket far = new Socket(LOOPBACK, port);
+                accepted.add(near);
+                int number = accepted.size();
+                Thread.startVirtualThread(() -> pump(near, far, number));
+                Thread.startVirtualThread(() -> pump(far, near, number));
+            }
+        } catch (IOException _) {
+            // The test has ended.
+        }
+    }
+
+    private void pump(Socket from, Socket to, int number) {
+        byte[] buffer = new byte[16 << 10];
+        try (from;
+                to) {
+            for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
+                if (number > silent) {
+                    to.getOutputStream().write(buffer, 0, length);
+                }
+                Thread.sleep(pauseMs);
+            }
+        } catch (IOException | InterruptedException _) {
+            // The connection has ended.
+        }
+    }
+}

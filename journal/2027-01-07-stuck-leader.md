@@ -1,0 +1,23 @@
+# A leader whose disk hung in a read kept its lead (K27)
+
+**Found by** the independent check of histories, made by a model (`hung_leader_keeps_lead.py`, `known_h9_leader_with_slow_reads.py`). The fault tests had seen the slow reads, and left them.
+
+**How it showed.** A click leader's disk hung while its loop read a verdict run. Clicks failed through every node until it was killed. With reads of 3 s, retries of old clicks failed.
+
+**Cause.** The only sign of a sick leader was a log write that waited. A loop that is stuck proposes nothing, so no write waited, and slow reads never touch the log.
+
+**Fix.** Two more signs, with the same cure as a stalled write.
+
+- One task has held the replica's loop for 1.5 s, whatever the reason. The loop counts the tasks that it begins and ends. I did not time a task posted to it: at saturation
+  the queue is long while the loop is sound.
+- A direct read of `disk.label`, twice a second, has waited 0.5 s. Timing the real reads would have been more exact, but followers make none, so a sick one would be handed the lead. And
+  some go to a cold share, which is no reason to move a lead.
+
+Both are counted in checks and not in time, so a pause of the process is no stall. A lead moves only to a replica without such a sign in the last 10 s, so a cluster that is slow all over keeps its leaders.
+
+**What remains.** Reads that are slow for one file only, and are made off the loop, fail only the requests that need them, and move no lead. Nor does a device that serves
+the label's block from its own cache while other reads are slow.
+
+**Cost.** Two counters for each task of a loop, and two small reads a second.
+
+**Tests.** In the simulation, `SickNodeTest.aLeaderWhoseLoopSticksGivesWay`, `anIdleLeaderWhoseDiskHangsGivesWay`, and against too much zeal `aLeaderStaysWhileItsLoopIsBusyButMoves`. Random schedules now stick loops.
