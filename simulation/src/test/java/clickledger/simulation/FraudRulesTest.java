@@ -69,15 +69,15 @@ class FraudRulesTest {
         List<Attempt> clicks = rows.stream()
                 .filter(row -> row.item() instanceof Attempt && row.status() == ItemStatus.ACCEPTED)
                 .map(row -> (Attempt) row.item())
-                .filter(click -> click.eventTimeMs() >= filter.fromEventMs()
-                        && click.eventTimeMs() < filter.toEventMs()
-                        && (filter.advertiserId() == null || filter.advertiserId() == click.advertiserId())
+                .filter(click -> (filter.advertiserId() == null || filter.advertiserId() == click.advertiserId())
                         && (filter.adId() == null || filter.adId() == click.adId())
                         && (filter.source() == null || filter.source().equals(click.source())))
                 .toList();
         Map<String, Long> bursts = clicks.stream().collect(groupingBy(FraudRulesTest::burst, counting()));
         int limit = terms.maxClicksPerMinute() == null ? 0 : terms.maxClicksPerMinute();
-        return clicks.stream().filter(click -> bursts.get(burst(click)) > limit).toList();
+        return clicks.stream()
+                .filter(click -> click.eventTimeMs() >= filter.fromEventMs() && click.eventTimeMs() < filter.toEventMs())
+                .filter(click -> bursts.get(burst(click)) > limit).toList();
     }
 
     private static String burst(Attempt click) {

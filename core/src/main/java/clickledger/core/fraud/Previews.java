@@ -54,7 +54,7 @@ final class Previews {
         CompletableFuture<?> summed = limit == null
                 ? logs.sumWithVoidApart(terms.filter(), null, end, sum -> add(periods, sum))
                 : seat.passingCounter(logs, limit)
-                        .offenders(terms.filter(), logs.starts(), end)
+                        .offenders(terms.counted(), logs.starts(), end)
                         .thenApply(Map::keySet)
                         .thenCompose(bursts -> logs.sumWithVoidApart(
                                 BurstCounter.narrow(terms.filter(), bursts),

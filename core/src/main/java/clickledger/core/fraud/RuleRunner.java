@@ -186,7 +186,7 @@ final class RuleRunner {
         // While clicks keep coming every pass finds some, but the voids of the one before are stored.
         long throughMs = checked ? pass.endMs() : pass.fromMs();
         boolean over = pass.endMs() - ClickRules.MAX_AGE_MS
-                >= stored.rule().terms().filter().toEventMs();
+                >= stored.rule().terms().counted().toEventMs();
         Outcome outcome = new Outcome(
                 throughMs == 0 ? before.state() : checked && over ? State.DONE : State.WATCHING,
                 before.voidedClicks() + all.size(),

@@ -245,7 +245,7 @@ public final class RuleTable implements Concern {
         // One late click can decide a whole minute's burst.
         long fromMs = ClickRules.windowStartMs(calendar.cutMs(period - 1) - ClickRules.MAX_AGE_MS);
         for (Stored stored : List.copyOf(rules)) {
-            ClickFilter filter = stored.rule().terms().filter();
+            ClickFilter filter = stored.rule().terms().counted();
             if (filter.toEventMs() > Math.min(fromMs, calendar.startMs(period))
                     && filter.fromEventMs() < calendar.startMs(period + 1)) {
                 Review.Asked before = Objects.requireNonNullElse(stored.review(), new Review.Asked(0, period));

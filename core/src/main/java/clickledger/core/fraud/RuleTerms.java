@@ -1,5 +1,6 @@
 package clickledger.core.fraud;
 
+import clickledger.core.model.ClickRules;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.io.Since;
 import clickledger.core.model.BillingCalendar;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which clicks a rule voids: all that the filter matches, or with a limit, all those of them in each {@link
- * clickledger.core.explain.Search.Burst} that has more.
+ * clickledger.core.explain.Search.Burst} that has more. A burst is a whole minute's, also where the filter ends within one.
  */
 public record RuleTerms(
         ClickFilter filter,
@@ -21,6 +22,18 @@ public record RuleTerms(
 
     /** So that a rule has ended long before it is too old to be retracted. */
     private static final long AHEAD_MS = 30 * BillingCalendar.DAY_MS;
+
+    /** The clicks that bear on which are voided. */
+    ClickFilter counted() {
+        return maxClicksPerMinute == null
+                ? filter
+                : new ClickFilter(
+                        filter.advertiserId(),
+                        filter.adId(),
+                        filter.source(),
+                        ClickRules.windowStartMs(filter.fromEventMs()),
+                        ClickRules.windowStartMs(filter.toEventMs() - 1) + ClickRules.WINDOW_MS);
+    }
 
     void requireWithinReach(long nowMs) {
         if (filter.fromEventMs() < nowMs - REACH_MS) {

@@ -165,6 +165,24 @@ class RuleLifeTest {
     }
 
     @Test
+    void rulesThatMeetWithinAMinuteEachCountAllOfItAndVoidTheirOwnPart() {
+        long borderMs = START_MS + 30_000;
+        RuleTerms before = new RuleTerms(new ClickFilter(1L, null, null, START_MS, borderMs), 6, null, null);
+        RuleTerms after = new RuleTerms(new ClickFilter(1L, null, null, borderMs, END_MS), 6, null, null);
+        click(1, START_MS, 4);
+        create(before);
+        assertThat(shard.netClicks()).isEqualTo(4);
+
+        click(1, borderMs, 5);
+
+        assertThat(outcome(1).voidedClicks()).isEqualTo(4);
+        assertThat(preview(after).periods().getFirst().clicks()).isEqualTo(5);
+        create(after);
+        assertThat(outcome(2).voidedClicks()).isEqualTo(5);
+        assertThat(shard.netClicks()).isZero();
+    }
+
+    @Test
     void aBurstAtTheLimitIsSparedThoughItSharesItsBucketWithOneOverIt() {
         Map<Integer, Attempt> byBucket = new HashMap<>();
         Attempt over = null;
