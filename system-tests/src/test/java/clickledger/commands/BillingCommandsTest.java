@@ -174,6 +174,54 @@ class BillingCommandsTest {
     }
 
     @Test
+    void noReadGivesARoleTheFieldsThatAnotherDeniesIt() throws IOException {
+        String analyst = run("token create nosy-analyst --role fraud").out().strip();
+        String acme = run("token create nosy-acme --role advertiser --advertiser 17").out().strip();
+
+        assertThat(everythingReadBy(cluster.local().token())).contains("amount_due", "<script>", "\"author\":\"admin");
+        assertThat(everythingReadBy(analyst)).contains("<script>").doesNotContain("amount_due", "rounding_micros");
+        assertThat(everythingReadBy(acme))
+                .contains("amount_due", "invalid traffic")
+                .doesNotContain("<script>", "\"author\":\"", "\"advertiser_id\":\"100", "other1");
+
+        Path file = Files.writeString(directory.resolve("analyst.token"), analyst);
+        assertThat(run("explain click c0 --token-file " + file).out())
+                .contains("which is sealed")
+                .doesNotContain("invoice 14", "yet");
+    }
+
+    /** Calls every route that reads, with values that lead to the voided click. */
+    private static String everythingReadBy(String token) {
+        String entryId = row(api.read("/v1/explain?click_id=c0").at("/changes/1/entry"), "entry_id");
+        Map<String, String> values = Map.of(
+                "advertiser", "17",
+                "ad", "4211",
+                "period", "2027-01-06",
+                "service_period", "2027-01-05",
+                "entry_id", entryId,
+                "click_id", "c0",
+                "from", NOON.toString(),
+                "to", NOON.plusSeconds(60).toString());
+        StringBuilder answers = new StringBuilder();
+        api.read("/openapi.json").get("paths").forEachEntry((route, methods) -> {
+            if (route.startsWith("/v1/") && methods.has("get")) {
+                String path = route + "?";
+                for (JsonNode parameter : methods.at("/get/parameters")) {
+                    String name = row(parameter, "name");
+                    String value = values.getOrDefault(name, "1");
+                    if (row(parameter, "in").equals("path")) {
+                        path = path.replace("{" + name + "}", value);
+                    } else if (parameter.get("required").asBoolean()) {
+                        path += name + "=" + value + "&";
+                    }
+                }
+                answers.append(api.as(token).get(path.substring(0, path.length() - 1)).text());
+            }
+        });
+        return answers.toString();
+    }
+
+    @Test
     void aHostileReasonIsInertInCsvAndACreditIsStillANumber() {
         String entryId = api.list("/v1/advertisers/17/ledger", "entries", 100).stream()
                 .filter(entry -> row(entry, "reason").equals("fraud"))

@@ -1,5 +1,6 @@
 package clickledger.core.explain;
 
+import java.util.Objects;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.LedgerEntry;
@@ -66,6 +67,14 @@ public record Change(
                 .filter(entry -> entry.billingPeriod() == billingPeriod
                         && kindsIn(entry, publishedTogether).contains(kind))
                 .findAny();
+    }
+
+    /** The most that its verdict's reasons take in UTF-8. The rest of a change is small. */
+    public long reasonBytes() {
+        return verdict == null
+                ? 0
+                : 3L * (Objects.toString(verdict.verdict().reason(), "").length()
+                                + Objects.toString(verdict.verdict().publicReason(), "").length());
     }
 
     public Amounts delta() {

@@ -45,6 +45,11 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
     /** Fewer, since each may have kilobytes of reasons, and costs a read of its id's verdicts. */
     private static final int VERDICTS_A_STEP = 5000;
 
+    /** Verdicts are read so many at a time, and a step lists no more once their reasons take {@link #REASON_BYTES_A_STEP}. */
+    private static final int VERDICTS_A_READ = 500;
+
+    private static final long REASON_BYTES_A_STEP = 1 << 20;
+
     /** A change, without the rows that are read only to list it. */
     private record Found(
             Change.Kind kind,
@@ -70,10 +75,12 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
         List<Found> changes = stretch.changes().stream()
                 .filter(change -> request.kinds().contains(change.kind()) && periodOf(change) == entry.billingPeriod())
                 .toList();
+        List<Change> listed =
+                withRows(changes.subList(0, Math.min(changes.size(), request.limit())), stretch.clicks(), window, REASON_BYTES_A_STEP);
         long nextPosition = stretch.endPosition();
-        if (request.limit() > 0 && changes.size() > request.limit()) {
-            nextPosition = changes.get(request.limit()).at().position();
-            changes = changes.subList(0, request.limit());
+        if (request.limit() > 0 && changes.size() > listed.size()) {
+            nextPosition = changes.get(listed.size()).at().position();
+            changes = changes.subList(0, listed.size());
         }
         Amounts total = changes.stream()
                 .map(change -> change.kind().deltaOf(change.costMicros()))
@@ -81,7 +88,7 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
         return new Causes(
                 changes.size(),
                 total,
-                request.limit() == 0 ? List.of() : withRows(changes, stretch.clicks(), window),
+                listed,
                 nextPosition);
     }
 
@@ -96,7 +103,7 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
                         flipsOf(key, click.attempt().costMicros(), verdicts.apply(key.clickId()), click))
                 .toList();
         return withRows(
-                changes, List.of(click), new ClickFilter(null, null, null, key.eventTimeMs(), key.eventTimeMs() + 1));
+                changes, List.of(click), new ClickFilter(null, null, null, key.eventTimeMs(), key.eventTimeMs() + 1), Long.MAX_VALUE);
     }
 
     private Stretch clicks(ClickFilter window, long fromPosition, long endPosition) {
@@ -110,13 +117,13 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
 
     /** A click flips with a verdict on its id, or, if that waited, with the click itself or a duplicate. */
     private Stretch flips(ClickFilter window, long fromPosition, long rangeEnd) {
-        RowSearch.Found<VerdictRow> judged = history.search().verdicts(fromPosition, rangeEnd, VERDICTS_A_STEP);
+        RowSearch.Found<String> judged = idsOfVerdicts(fromPosition, rangeEnd);
         RowSearch.Found<String> repeated =
                 history.search().duplicateIds(fromPosition, judged.nextPosition(), ATTEMPTS_A_STEP);
         Stretch counted = clicks(window, fromPosition, repeated.nextPosition());
 
         Set<String> suspects = new HashSet<>(repeated.rows());
-        judged.rows().forEach(row -> suspects.add(row.verdict().clickId()));
+        suspects.addAll(judged.rows());
         counted.clicks().forEach(click -> suspects.add(click.attempt().clickId()));
         List<Found> changes = new ArrayList<>();
         Map<String, List<StoredAttempt>> clicksById = counted.clicks().stream()
@@ -145,6 +152,18 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
                         .forEach(changes::add));
         changes.sort(Comparator.comparingLong(change -> change.at().position()));
         return new Stretch(changes, counted.clicks(), counted.endPosition());
+    }
+
+    private RowSearch.Found<String> idsOfVerdicts(long fromPosition, long rangeEnd) {
+        List<String> ids = new ArrayList<>();
+        long position = fromPosition;
+        RowSearch.Found<VerdictRow> read;
+        do {
+            read = history.search().verdicts(position, rangeEnd, VERDICTS_A_READ);
+            read.rows().forEach(row -> ids.add(row.verdict().clickId()));
+            position = read.nextPosition();
+        } while (read.rows().size() == VERDICTS_A_READ && position < rangeEnd && ids.size() < VERDICTS_A_STEP);
+        return new RowSearch.Found<>(ids, position);
     }
 
     /** {@code known} are those of the id's clicks whose rows are at hand. */
@@ -193,8 +212,11 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
                 null);
     }
 
-    /** A change's click, and a void that waited for it, may be older than the index, which leaves only the archive. */
-    private List<Change> withRows(List<Found> changes, List<StoredAttempt> met, ClickFilter window) {
+    /** A change's click, and a void that waited for it, may be older than the index, which leaves only the archive. It gives the first changes, until their reasons take {@code maxBytes}. */
+    private List<Change> withRows(List<Found> changes, List<StoredAttempt> met, ClickFilter window, long maxBytes) {
+        if (changes.isEmpty()) {
+            return List.of();
+        }
         Map<ClickKey, StoredAttempt> clicks = new HashMap<>();
         met.forEach(click -> clicks.put(keyOf(click), click));
         Supplier<List<ClickKey>> lacking = () -> changes.stream()
@@ -205,7 +227,15 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
         clicks.putAll(history.clicks(lacking.get()));
         clicks.putAll(history.expired()
                 .firstAttempts(window, lacking.get(), click -> new ClickKey(click.clickId(), click.eventTimeMs())));
+        List<Change> listed = new ArrayList<>();
+        while (listed.size() < changes.size() && listed.stream().mapToLong(Change::reasonBytes).sum() < maxBytes) {
+            int end = Math.min(changes.size(), listed.size() + VERDICTS_A_READ);
+            listed.addAll(withVerdicts(changes.subList(listed.size(), end), clicks));
+        }
+        return listed;
+    }
 
+    private List<Change> withVerdicts(List<Found> changes, Map<ClickKey, StoredAttempt> clicks) {
         List<Long> positions = changes.stream()
                 .map(Found::verdictPosition)
                 .filter(Objects::nonNull)

@@ -18,7 +18,7 @@ public final class ChangeReads {
      *
      * @param range what the entry's publish took from this shard
      * @param fromPosition where in that range the step starts
-     * @param limit the step ends once it has listed so many changes; with 0 it only sums
+     * @param limit the step ends once it has listed so many changes, or sooner if their reasons are long; with 0 it only sums
      */
     @Format("explain.read-causes")
     public record ReadCauses(

@@ -34,7 +34,11 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
                         story -> {
                             ClickStory.Click told = story.click();
                             if (told == null) {
-                                throw new Refusal(Refusal.Code.NOT_FOUND, "no attempt with this click_id was counted");
+                                throw new Refusal(
+                                        Refusal.Code.NOT_FOUND,
+                                        request.eventTimeMs() == null
+                                                ? "no click of the last 24 h 5 min has this click_id; an older one needs its event_time"
+                                                : "no click with this click_id was counted near that event_time");
                             }
                             ChangeFinder finder = finder();
                             ClickKey key = new ClickKey(

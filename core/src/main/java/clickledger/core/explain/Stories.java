@@ -50,11 +50,17 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
         StoredAttempt click = firstClick(clickId, timesMs, history);
         if (click == null && hasExpired(askedMs, verdicts, nowMs)) {
             // Told without it, the story would be about another click, or say that this one was never counted.
-            throw new Refusal(
-                    Refusal.Code.NOT_FOUND, "the story of a click over 62 days old is in the export of its period");
+            throw tooOld();
         }
         if (click == null && askedMs != null) {
             click = nearestClick(clickId, askedMs, history, nowMs);
+        }
+        if (askedMs == null && latest == null) {
+            click = latestFrom(click != null ? click : retriedTooLate(clickId, history, nowMs), history, nowMs);
+        }
+        // Its verdicts go at that age to the millisecond, and its row only with its whole segment.
+        if (click != null && nowMs - click.stampMs() > IdIndex.HISTORY_MS) {
+            throw tooOld();
         }
         long aroundMs =
                 click != null ? click.stampMs() : timesMs.isEmpty() ? nowMs : Math.min(timesMs.getFirst(), nowMs);
@@ -68,6 +74,37 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
                 attempts.stream().map(Stories::withStatus).toList(),
                 answered,
                 click == null ? null : counted(click, verdicts));
+    }
+
+    private static Refusal tooOld() {
+        return new Refusal(
+                Refusal.Code.NOT_FOUND, "the story of a click over 62 days old is in the export of its period");
+    }
+
+    /** A retry that was rejected as too old still has the exact time of its click. */
+    private static @Nullable StoredAttempt retriedTooLate(String clickId, IdHistory history, long nowMs) {
+        List<Long> timesMs = history.attempts(clickId, nowMs - HORIZON_MS, nowMs, MAX_ATTEMPTS).stream()
+                .map(stored -> stored.attempt().eventTimeMs())
+                .distinct()
+                .toList();
+        return firstClick(clickId, timesMs, history);
+    }
+
+    /** The id may have been used for another click since. */
+    private static @Nullable StoredAttempt latestFrom(@Nullable StoredAttempt click, IdHistory history, long nowMs) {
+        if (click == null) {
+            return null;
+        }
+        List<StoredAttempt> since = history.attempts(click.attempt().clickId(), click.stampMs(), nowMs, MAX_ATTEMPTS);
+        if (since.size() == MAX_ATTEMPTS) {
+            throw new Refusal(
+                    Refusal.Code.NOT_FOUND,
+                    "this click_id has too many attempts to tell which click is the latest; give the event_time");
+        }
+        return since.reversed().stream()
+                .filter(stored -> stored.decision() == Decision.CLICK)
+                .findFirst()
+                .orElse(click);
     }
 
     private static List<AnsweredVerdict> withText(VerdictStory verdicts, IdHistory history) {

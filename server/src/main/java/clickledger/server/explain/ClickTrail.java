@@ -1,5 +1,6 @@
 package clickledger.server.explain;
 
+import clickledger.core.tokens.Role;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.ledger.EntryReads;
@@ -35,13 +36,15 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
      * Where one change went.
      *
      * @param entry null until it is published
-     * @param invoice null until the billing period is sealed
+     * @param sealed whether the billing period is
+     * @param invoice null until then, if the period billed the advertiser nothing, and for a role that may not read invoices
      */
     record BilledChange(
             Cause cause,
             LocalDate billingPeriod,
             boolean published,
             @Nullable Entry entry,
+            boolean sealed,
             @Nullable Invoice invoice) {}
 
     CompletableFuture<ExplainedClick> follow(String clickId, @Nullable Long eventTimeMs) {
@@ -63,7 +66,8 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
     private CompletableFuture<BilledChange> billed(Change change, ShardId shard, int oldestUnsealed) {
         Attempt click = change.click();
         int minute = (int) (click.eventTimeMs() / ClickRules.WINDOW_MS);
-        CompletableFuture<Optional<Invoice>> invoice = change.billingPeriod() < oldestUnsealed
+        boolean sealed = change.billingPeriod() < oldestUnsealed;
+        CompletableFuture<Optional<Invoice>> invoice = sealed && caller.role() != Role.FRAUD
                 ? seals.of(change.billingPeriod())
                         .thenCompose(seal -> SealedInvoices.find(node, seal, click.advertiserId()))
                 : CompletableFuture.completedFuture(Optional.empty());
@@ -79,6 +83,7 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
                                         LocalDate.ofEpochDay(change.billingPeriod()),
                                         at.published(),
                                         entry.map(Entry::of).orElse(null),
+                                        sealed,
                                         billedOn.orElse(null))));
     }
 

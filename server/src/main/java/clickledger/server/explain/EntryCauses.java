@@ -33,6 +33,9 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
     /** A click that has left the index is searched for in up to a day's Parquet files. */
     private static final long SCAN_TIMEOUT_MS = 25_000;
 
+    /** A page ends early at this, so that it stays within the room that its read has reserved. */
+    private static final long REASON_BYTES_A_PAGE = 1 << 20;
+
     private static final Pattern ENTRY_ID = Pattern.compile("(\\d+)-(\\d+)-(\\d{1,9})-(\\d{1,9})");
 
     /**
@@ -82,19 +85,33 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
     /** Some causes, and where the next start. */
     record Listing(List<Cause> causes, @Nullable String nextCursor) {}
 
+    private static final class Filling {
+        final List<Cause> causes = new ArrayList<>();
+        final int limit;
+        long reasonBytes;
+
+        Filling(int limit) {
+            this.limit = limit;
+        }
+
+        boolean isFull() {
+            return causes.size() == limit || reasonBytes >= REASON_BYTES_A_PAGE;
+        }
+    }
+
     CompletableFuture<ExplainedEntry> page(CauseCursor from, int limit) {
         List<Integer> shards =
                 IntStream.range(0, publish.sources().size()).boxed().toList();
         return Futures.each(
                         shards, shard -> sum(shard, publish.sources().get(shard).fromPosition(), 0, Amounts.ZERO))
                 .thenCompose(salts -> list(
-                                from, limit, shard -> salts.get(shard).changes() > 0, new ArrayList<>())
+                                from, shard -> salts.get(shard).changes() > 0, new Filling(limit))
                         .thenApply(listing -> explained(salts, listing)));
     }
 
     /** Without the sums, which take a pass over all causes. */
     CompletableFuture<Listing> list(CauseCursor from, int limit) {
-        return list(from, limit, _ -> true, new ArrayList<>());
+        return list(from, _ -> true, new Filling(limit));
     }
 
     private CompletableFuture<Salt> sum(int shard, long position, long count, Amounts total) {
@@ -109,26 +126,27 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
     }
 
     /** It looks for one cause more than the page takes, so that the last page has no cursor. */
-    private CompletableFuture<Listing> list(CauseCursor at, int limit, IntPredicate hasCauses, List<Cause> page) {
+    private CompletableFuture<Listing> list(CauseCursor at, IntPredicate hasCauses, Filling page) {
         if (at.shard() < 0 || at.shard() >= publish.sources().size()) {
-            return CompletableFuture.completedFuture(new Listing(page, null));
+            return CompletableFuture.completedFuture(new Listing(page.causes, null));
         }
         Publish.SourceRange range = publish.sources().get(at.shard());
         long position = Math.max(at.position(), range.fromPosition());
         if (position >= range.endPosition() || !hasCauses.test(at.shard())) {
-            return list(new CauseCursor(at.shard() + 1, 0), limit, hasCauses, page);
+            return list(new CauseCursor(at.shard() + 1, 0), hasCauses, page);
         }
-        return step(at.shard(), position, limit + 1 - page.size())
+        return step(at.shard(), position, page.limit + 1 - page.causes.size())
                 .thenComposeAsync(
                         step -> {
                             for (Change change : step.listed()) {
-                                if (page.size() == limit) {
+                                if (page.isFull()) {
                                     return CompletableFuture.completedFuture(new Listing(
-                                            page, Cursors.encode(new CauseCursor(at.shard(), change.position()))));
+                                            page.causes, Cursors.encode(new CauseCursor(at.shard(), change.position()))));
                                 }
-                                page.add(Cause.of(change, ShardId.click(at.shard()), caller));
+                                page.causes.add(Cause.of(change, ShardId.click(at.shard()), caller));
+                                page.reasonBytes += change.reasonBytes();
                             }
-                            return list(new CauseCursor(at.shard(), step.nextPosition()), limit, hasCauses, page);
+                            return list(new CauseCursor(at.shard(), step.nextPosition()), hasCauses, page);
                         },
                         RenderPool.EXECUTOR);
     }

@@ -83,6 +83,29 @@ class CausesTest {
         }
     }
 
+    @Test
+    void aStepListsFewCausesIfTheirReasonsAreLong() {
+        String reason = "不".repeat(1000);
+        shard.store(IntStream.range(0, 2000)
+                .mapToObj(id -> Samples.click("c" + id, START_MS))
+                .toArray(Attempt[]::new));
+        for (int id = 0; id < 2000; id += 500) {
+            shard.store(IntStream.range(id, id + 500)
+                    .mapToObj(each -> new Verdict("v", "c" + each, Verdict.Action.VOID, reason, START_MS, "ann"))
+                    .toArray(Verdict[]::new));
+        }
+        Publish.SourceRange range = new Publish.SourceRange(0, end(), START_MS, START_MS);
+        LedgerEntry entry = entry(Reason.FRAUD, START_MS);
+
+        ChangeReads.Causes step =
+                shard.call(new ChangeReads.ReadCauses(entry, Change.kindsIn(entry, List.of(entry)), range, 0, 10_000));
+
+        assertThat(step.listed()).hasSize(500);
+        assertThat(ExplanationChecks.causes(shard, entry, range, 10_000))
+                .hasSize(2000)
+                .doesNotHaveDuplicates();
+    }
+
     /** With a click each day, so that segments roll and expire. */
     private void passDays(int first, int last) {
         for (int day = first; day <= last; day++) {
