@@ -76,8 +76,10 @@ class FraudRulesTest {
         Map<String, Long> bursts = clicks.stream().collect(groupingBy(FraudRulesTest::burst, counting()));
         int limit = terms.maxClicksPerMinute() == null ? 0 : terms.maxClicksPerMinute();
         return clicks.stream()
-                .filter(click -> click.eventTimeMs() >= filter.fromEventMs() && click.eventTimeMs() < filter.toEventMs())
-                .filter(click -> bursts.get(burst(click)) > limit).toList();
+                .filter(click ->
+                        click.eventTimeMs() >= filter.fromEventMs() && click.eventTimeMs() < filter.toEventMs())
+                .filter(click -> bursts.get(burst(click)) > limit)
+                .toList();
     }
 
     private static String burst(Attempt click) {

@@ -176,7 +176,9 @@ class BillingCommandsTest {
     @Test
     void noReadGivesARoleTheFieldsThatAnotherDeniesIt() throws IOException {
         String analyst = run("token create nosy-analyst --role fraud").out().strip();
-        String acme = run("token create nosy-acme --role advertiser --advertiser 17").out().strip();
+        String acme = run("token create nosy-acme --role advertiser --advertiser 17")
+                .out()
+                .strip();
 
         assertThat(everythingReadBy(cluster.local().token())).contains("amount_due", "<script>", "\"author\":\"admin");
         assertThat(everythingReadBy(analyst)).contains("<script>").doesNotContain("amount_due", "rounding_micros");
@@ -215,7 +217,8 @@ class BillingCommandsTest {
                         path += name + "=" + value + "&";
                     }
                 }
-                answers.append(api.as(token).get(path.substring(0, path.length() - 1)).text());
+                answers.append(
+                        api.as(token).get(path.substring(0, path.length() - 1)).text());
             }
         });
         return answers.toString();

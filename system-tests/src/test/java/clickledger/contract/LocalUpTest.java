@@ -8,8 +8,9 @@ import clickledger.support.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,11 +23,17 @@ class LocalUpTest {
         LocalCluster cluster = LocalCluster.open(directory);
         try {
             cluster.stop();
-            long startNs = System.nanoTime();
             Command.run(directory, "local", "up").succeeded();
-            boolean gaveUp = System.nanoTime() - startNs >= TimeUnit.SECONDS.toNanos(20);
 
-            assertThat(gaveUp || LocalCluster.isReady(cluster.node(1))).isTrue();
+            assertThat(LocalCluster.isReady(cluster.node(1))).isTrue();
+
+            cluster.stop();
+            Files.writeString(
+                    cluster.node(1).configDir().resolve("node.properties"), "no.such=1\n", StandardOpenOption.APPEND);
+            Command refused = Command.run(directory, "local", "up");
+
+            assertThat(refused.exitCode()).isOne();
+            assertThat(refused.err()).contains("no.such");
         } finally {
             cluster.kill();
         }

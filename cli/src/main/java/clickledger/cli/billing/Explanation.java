@@ -102,8 +102,10 @@ record Explanation(ClickLedgerClient client, int limit) {
         String noEntry = change.get("published").booleanValue()
                 ? "no entry: another verdict cancelled it at once"
                 : "not published yet";
-        String noInvoice = "billed to " + Wording.text(change, "billing_period") + (change.path("sealed").asBoolean(false)
-                ? ", which is sealed; there is no invoice for it that this token may read" : ", which has no invoice for it yet");
+        String noInvoice = "billed to " + Wording.text(change, "billing_period")
+                + (change.path("sealed").asBoolean(false)
+                        ? ", which is sealed; there is no invoice for it that this token may read"
+                        : ", which has no invoice for it yet");
         List<Step> parts = List.of(
                 Step.leaf("entry", entry.isNull() ? noEntry : Wording.entry(entry), entry),
                 Step.leaf("invoice", invoice.isNull() ? noInvoice : Wording.invoice(invoice), invoice));

@@ -5,7 +5,6 @@ import clickledger.cluster.config.ConfigException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,8 +19,6 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(name = "local", description = "Run a cluster on this machine, one process a node.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class LocalCommand {
-    private static final Duration RESTART_WAIT = Duration.ofSeconds(20);
-
     @Spec
     CommandSpec command;
 
@@ -99,16 +96,13 @@ public final class LocalCommand {
         }
     }
 
-    /** A cluster that was down is wanted for use. It may also be down for good, and then its nodes must say why. */
+    /** A cluster that was down is wanted for use. If it doesn't get ready, its nodes stay up to say why. */
     private static void startAgain(LocalCluster cluster) throws IOException {
         boolean wasDown =
                 cluster.nodes().stream().allMatch(node -> node.process().isEmpty());
         cluster.start(Launch.PLAIN);
         if (wasDown) {
-            Polling.until(
-                    RESTART_WAIT,
-                    () -> cluster.nodes().stream()
-                            .allMatch(node -> node.process().isEmpty() || LocalCluster.isReady(node)));
+            cluster.awaitReady();
         }
     }
 

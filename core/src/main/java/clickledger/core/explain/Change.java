@@ -1,6 +1,5 @@
 package clickledger.core.explain;
 
-import java.util.Objects;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.LedgerEntry;
@@ -9,6 +8,7 @@ import clickledger.core.model.Attempt;
 import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -73,8 +73,10 @@ public record Change(
     public long reasonBytes() {
         return verdict == null
                 ? 0
-                : 3L * (Objects.toString(verdict.verdict().reason(), "").length()
-                                + Objects.toString(verdict.verdict().publicReason(), "").length());
+                : 3L
+                        * (Objects.toString(verdict.verdict().reason(), "").length()
+                                + Objects.toString(verdict.verdict().publicReason(), "")
+                                        .length());
     }
 
     public Amounts delta() {

@@ -75,8 +75,11 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
         List<Found> changes = stretch.changes().stream()
                 .filter(change -> request.kinds().contains(change.kind()) && periodOf(change) == entry.billingPeriod())
                 .toList();
-        List<Change> listed =
-                withRows(changes.subList(0, Math.min(changes.size(), request.limit())), stretch.clicks(), window, REASON_BYTES_A_STEP);
+        List<Change> listed = withRows(
+                changes.subList(0, Math.min(changes.size(), request.limit())),
+                stretch.clicks(),
+                window,
+                REASON_BYTES_A_STEP);
         long nextPosition = stretch.endPosition();
         if (request.limit() > 0 && changes.size() > listed.size()) {
             nextPosition = changes.get(listed.size()).at().position();
@@ -85,11 +88,7 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
         Amounts total = changes.stream()
                 .map(change -> change.kind().deltaOf(change.costMicros()))
                 .reduce(Amounts.ZERO, Amounts::plus);
-        return new Causes(
-                changes.size(),
-                total,
-                listed,
-                nextPosition);
+        return new Causes(changes.size(), total, listed, nextPosition);
     }
 
     List<Change> ofClick(ClickKey key) {
@@ -103,7 +102,10 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
                         flipsOf(key, click.attempt().costMicros(), verdicts.apply(key.clickId()), click))
                 .toList();
         return withRows(
-                changes, List.of(click), new ClickFilter(null, null, null, key.eventTimeMs(), key.eventTimeMs() + 1), Long.MAX_VALUE);
+                changes,
+                List.of(click),
+                new ClickFilter(null, null, null, key.eventTimeMs(), key.eventTimeMs() + 1),
+                Long.MAX_VALUE);
     }
 
     private Stretch clicks(ClickFilter window, long fromPosition, long endPosition) {
@@ -228,7 +230,8 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
         clicks.putAll(history.expired()
                 .firstAttempts(window, lacking.get(), click -> new ClickKey(click.clickId(), click.eventTimeMs())));
         List<Change> listed = new ArrayList<>();
-        while (listed.size() < changes.size() && listed.stream().mapToLong(Change::reasonBytes).sum() < maxBytes) {
+        while (listed.size() < changes.size()
+                && listed.stream().mapToLong(Change::reasonBytes).sum() < maxBytes) {
             int end = Math.min(changes.size(), listed.size() + VERDICTS_A_READ);
             listed.addAll(withVerdicts(changes.subList(listed.size(), end), clicks));
         }

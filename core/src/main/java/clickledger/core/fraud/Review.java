@@ -122,7 +122,12 @@ final class Review {
         return limit == null
                 ? completedFuture(this)
                 : seat.passingCounter(logs, limit)
-                        .offenders(rule.terms().counted().within(ClickRules.windowStartMs(filter.fromEventMs()), Long.MAX_VALUE), logs.starts(), clicksEnd)
+                        .offenders(
+                                rule.terms()
+                                        .counted()
+                                        .within(ClickRules.windowStartMs(filter.fromEventMs()), Long.MAX_VALUE),
+                                logs.starts(),
+                                clicksEnd)
                         .thenApply(found -> {
                             offenders = found.keySet();
                             return this;

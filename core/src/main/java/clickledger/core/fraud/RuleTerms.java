@@ -1,9 +1,9 @@
 package clickledger.core.fraud;
 
-import clickledger.core.model.ClickRules;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.io.Since;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;

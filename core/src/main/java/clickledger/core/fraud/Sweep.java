@@ -99,11 +99,12 @@ final class Sweep {
             counter = seat.lastingCounter(logs, limit);
             counterFromMs = filter.fromEventMs();
         }
-        return counter.offenders(terms.counted().within(oldestMs, Long.MAX_VALUE), pass.from(), pass.end()).thenAccept(found -> {
-            offenders = found;
-            buckets = BurstCounter.bucketsOf(found.keySet());
-            filter = BurstCounter.narrow(filter, found.keySet());
-        });
+        return counter.offenders(terms.counted().within(oldestMs, Long.MAX_VALUE), pass.from(), pass.end())
+                .thenAccept(found -> {
+                    offenders = found;
+                    buckets = BurstCounter.bucketsOf(found.keySet());
+                    filter = BurstCounter.narrow(filter, found.keySet());
+                });
     }
 
     private CompletableFuture<Search.Attempts> select(int shard) {

@@ -1,6 +1,5 @@
 package clickledger.server.explain;
 
-import clickledger.core.tokens.Role;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.ledger.EntryReads;
@@ -12,6 +11,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Role;
 import clickledger.server.billing.InvoiceRoutes.Invoice;
 import clickledger.server.billing.SealCache;
 import clickledger.server.billing.SealedInvoices;

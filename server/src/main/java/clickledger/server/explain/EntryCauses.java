@@ -104,8 +104,7 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
                 IntStream.range(0, publish.sources().size()).boxed().toList();
         return Futures.each(
                         shards, shard -> sum(shard, publish.sources().get(shard).fromPosition(), 0, Amounts.ZERO))
-                .thenCompose(salts -> list(
-                                from, shard -> salts.get(shard).changes() > 0, new Filling(limit))
+                .thenCompose(salts -> list(from, shard -> salts.get(shard).changes() > 0, new Filling(limit))
                         .thenApply(listing -> explained(salts, listing)));
     }
 
@@ -141,7 +140,8 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
                             for (Change change : step.listed()) {
                                 if (page.isFull()) {
                                     return CompletableFuture.completedFuture(new Listing(
-                                            page.causes, Cursors.encode(new CauseCursor(at.shard(), change.position()))));
+                                            page.causes,
+                                            Cursors.encode(new CauseCursor(at.shard(), change.position()))));
                                 }
                                 page.causes.add(Cause.of(change, ShardId.click(at.shard()), caller));
                                 page.reasonBytes += change.reasonBytes();

@@ -44,6 +44,9 @@ final class Dispatcher {
     private final MemoryBudget bodies;
     private final MemoryBudget reads;
     private final AnswerBudget answers;
+    /** Apart, so that callers with no token take nothing from those with one. */
+    private final AnswerBudget openAnswers;
+
     private volatile @Nullable String refusal;
 
     Dispatcher(HttpServer.Service service, HttpLimits limits, Executor largeBodies) {
@@ -54,6 +57,7 @@ final class Dispatcher {
         bodies = new MemoryBudget(limits.bodyBytes(), 4);
         reads = new MemoryBudget(limits.answerBytes() / 2, 1);
         answers = new AnswerBudget(limits.answerBytes());
+        openAnswers = new AnswerBudget(limits.answerBytes() / 4);
     }
 
     void refuseAll(String why) {
@@ -61,7 +65,7 @@ final class Dispatcher {
     }
 
     long heldBytes() {
-        return bodies.usedBytes() + reads.usedBytes() + answers.usedBytes();
+        return bodies.usedBytes() + reads.usedBytes() + answers.usedBytes() + openAnswers.usedBytes();
     }
 
     /** An exchange that is ready for its body, or already answered with a refusal. */
@@ -181,8 +185,9 @@ final class Dispatcher {
             return route.handler().handle(call);
         }
         // Each open route has a share of its own, so that a flood of one leaves the readiness check alone.
-        AnswerBudget.Room room = answers
-        .new Room(exchange.caller == null ? route.path() : exchange.caller.name(), route.answerBytes(call));
+        AnswerBudget.Room room = exchange.caller == null
+                ? openAnswers.new Room(route.path(), route.answerBytes(call))
+                : answers.new Room(exchange.caller.name(), route.answerBytes(call));
         exchange.room = room;
         CompletableFuture<Done> reserved = room.reserve();
         if (reserved.isDone()) {

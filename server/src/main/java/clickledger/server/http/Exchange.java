@@ -44,7 +44,7 @@ final class Exchange {
 
     Map<String, String> variables = Map.of();
 
-    /** Null once the handler has it. */
+    /** Null once the handler has it, or it is refused. */
     @Nullable
     Asked asked;
 
@@ -81,6 +81,7 @@ final class Exchange {
         stage = Stage.ANSWERED;
         reply = answer;
         body = null;
+        asked = null;
         lease.release();
         leaving = false;
         if (room == null) {

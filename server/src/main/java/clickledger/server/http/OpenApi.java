@@ -73,7 +73,15 @@ public final class OpenApi {
     }
 
     private static Map<String, Object> parameter(String name, String place, boolean required) {
-        return object("name", name, "in", place, "required", required, "schema", typed("string"));
+        return object(
+                "name",
+                name,
+                "in",
+                place,
+                "required",
+                required,
+                "schema",
+                typed(name.equals(Parameter.LIMIT.name()) ? "integer" : "string"));
     }
 
     private Map<String, Object> request(Route route, Route.Content takes) {

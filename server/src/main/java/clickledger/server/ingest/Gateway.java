@@ -2,7 +2,6 @@ package clickledger.server.ingest;
 
 import clickledger.cluster.net.Transport;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Shards;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Id;
@@ -47,9 +46,17 @@ public final class Gateway {
     record VerdictItem(
             String verdictId,
             String clickId,
-            Verdict.Action action,
+            Action action,
             @Nullable String reason,
-            @Nullable Instant eventTime) {}
+            @Nullable String publicReason,
+            @Nullable Instant eventTime,
+            @Nullable Id advertiserId) {
+        enum Action {
+            VOID,
+            RETRACT,
+            RETRACT_IF_FOUND
+        }
+    }
 
     public Gateway(ClusterSpec spec, Shards shards, Transport transport, PrometheusRegistry metrics) {
         currency = spec.currency();

@@ -42,6 +42,8 @@ class FairShareTest {
                                 return completedFuture(Reply.of(
                                         200, Json.CONTENT_TYPE, call.limit() == Call.MAX_LIMIT ? page : new byte[1]));
                             }),
+                            Route.get("/script", "A file").open().to(String.class, _ -> openPage()),
+                            Route.get("/style", "A file").open().to(String.class, _ -> openPage()),
                             Route.get("/slow", "An explanation").costly().to(String.class, call -> {
                                 slowCalls.add(call);
                                 return slowReply;
@@ -62,6 +64,20 @@ class FairShareTest {
             slowReply.complete(Reply.json(""));
             await().until(() -> server.heldBytes() == 0 && server.connections() == 0);
         }
+    }
+
+    @Test
+    void unreadAnswersToClientsWithNoTokenLeaveTokensAllTheirRoom() throws IOException {
+        for (int i = 0; i < 60; i++) {
+            connect().send(("GET /" + (i % 2 == 0 ? "script" : "style") + " HTTP/1.1\r\n\r\n").repeat(4));
+        }
+        await().until(() -> server.heldBytes() > 2 * FULL_PAGE_BYTES);
+
+        for (int i = 0; i < 5; i++) {
+            connect().send(get("other", "/slow"));
+        }
+
+        await().until(() -> slowCalls.size() == 5);
     }
 
     @Test
@@ -159,6 +175,10 @@ class FairShareTest {
                 ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
 
         assertThat((long) HttpLimits.forHeap(64L << 30).connections()).isLessThanOrEqualTo(limit / 2);
+    }
+
+    private CompletableFuture<Reply> openPage() {
+        return completedFuture(Reply.of(200, Json.CONTENT_TYPE, page));
     }
 
     private RawConnection connect() throws IOException {

@@ -56,6 +56,19 @@ class ReadsTest {
     private final TestClient client = cluster.client();
     private final Described described = Described.by(client);
 
+    @Test
+    void theDescriptionHasEveryFieldOfAVerdictAndANumberForALimit() {
+        described.checkRequest("/v1/verdicts", """
+                {"verdict_id": "v", "click_id": "c", "action": "retract_if_found", "advertiser_id": "17",
+                 "public_reason": "invalid traffic"}""");
+
+        assertThat(described
+                        .document()
+                        .at("/paths/~1v1~1tokens/get/parameters/0")
+                        .toString())
+                .contains("\"limit\"", "\"integer\"");
+    }
+
     @AfterEach
     void stop() {
         cluster.close();
