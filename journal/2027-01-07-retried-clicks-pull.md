@@ -24,6 +24,8 @@ it is taken. The model behind the rule sent the phones' clicks only once.
 - A twentieth in place of a sixtieth: the oldest-first sender of the existing test needed over 2 h for three days.
 - Counting each click once for good left the newest tenth of a backlog waiting. They had been counted, and the clicks that the running time
   released broke each silence. So the count begins anew after each leap.
+- Five minutes for every leap. The control of the backlog's script sends 12 h at a time, and was not through after 25 minutes. After a first leap the wait is now
+  30 s (`aBacklogThatComesInPartsOfHoursIsThroughInMinutes`).
 
 **What remains.** With wrong machines after a full stop, a node that gets nothing but wrongly dated clicks for 15 minutes follows them. Nothing
 tells that from a true outage. Sparse right traffic allows a lead of at most 60 times its longest gap.

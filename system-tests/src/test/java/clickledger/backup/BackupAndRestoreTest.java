@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
+import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
@@ -87,7 +88,10 @@ class BackupAndRestoreTest {
                     .json()
                     .required("token")
                     .asString();
+            clickledger("token create leaked --role ingest --dir", old.local().directory())
+                    .succeeded();
             firstBackup = backUp(old);
+            clickledger("token revoke leaked --dir", old.local().directory()).succeeded();
             CompletableFuture<JsonNode> running = CompletableFuture.supplyAsync(() -> backUp(old));
             for (int rule = 1; !running.isDone(); rule++) {
                 changeRules(old, rule);
@@ -273,6 +277,83 @@ class BackupAndRestoreTest {
                         .err())
                 .contains("no admin.token");
         assertThat(out.resolve("node-1/config/cluster.def")).hasBinaryContent(identity);
+    }
+
+    @Test
+    void aDamagedSnapshotStopsNoBackupAndGoesWithItsFiles(@TempDir Path out) throws IOException {
+        Path own = out.resolve("backups");
+        try (ManualCluster cluster =
+                new ManualCluster(out.resolve("cluster"), FIRST_NOON.toString(), Map.of("shards", "1"))) {
+            for (int night = 1; night <= 3; night++) {
+                cluster.store("/v1/clicks", clicks("night-" + night, cluster.now()));
+                cluster.publish();
+                clickledger("backup --dir", cluster.local().directory(), "--out", own)
+                        .succeeded();
+            }
+            Files.write(own.resolve("ledger-0/1-00000000-only-of-the-first.run"), new byte[1]);
+            for (String name : List.of("000001.snapshot", "000003.snapshot")) {
+                byte[] bytes = Files.readAllBytes(own.resolve(name));
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(own.resolve(name), bytes);
+            }
+
+            assertThat(clickledger("backup --keep 2 --dir", cluster.local().directory(), "--out", own)
+                            .succeeded()
+                            .err())
+                    .contains("damaged snapshots: 000001, 000003");
+        }
+
+        assertThat(new BackupFolder(own).snapshots()).containsExactly("000002", "000004");
+        assertThat(own.resolve("ledger-0/1-00000000-only-of-the-first.run")).doesNotExist();
+        for (String name : List.of("000002", "000004")) {
+            clickledger("restore --snapshot", name, "--from", own, "--dir", out.resolve(name), "--port", Ports.free())
+                    .succeeded();
+        }
+    }
+
+    @Test
+    void aRestoreTellsWhichTokensItRevives(@TempDir Path out) throws IOException {
+        Command restore =
+                clickledger("restore --snapshot 000001 --from", backups, "--dir", out, "--port", Ports.free());
+
+        assertThat(restore.succeeded().out())
+                .contains("even if they were revoked after that time: books, leaked.", "revoke them again: leaked.");
+    }
+
+    @Test
+    void aNewFolderThatIsCopiedOverAnOldOneLeavesNothingOfTheOldClusterInUse(@TempDir Path out) throws IOException {
+        Path directory = out.resolve("new");
+        clickledger("restore --set memory.heap=512m --from", backups, "--dir", directory, "--port", Ports.free())
+                .succeeded();
+        List<LocalNode> nodes = LocalCluster.open(directory).nodes();
+        for (LocalNode node : nodes) {
+            try (Stream<Path> files = Files.list(folder.resolve("old/node-" + node.id() + "/config"))) {
+                for (Path old : files.toList()) {
+                    Path left = node.configDir().resolve(old.getFileName());
+                    if (!Files.exists(left)) {
+                        Files.copy(old, left);
+                    }
+                }
+            }
+        }
+        // As an earlier release has left it.
+        Path first = nodes.getFirst().configDir();
+        Files.move(first.resolve("owner"), out.resolve("owner"));
+        assertThat(clickledger("restore --from", backups, "--config", first).err())
+                .contains("first.disks", "init");
+        Files.move(out.resolve("owner"), first.resolve("owner"));
+
+        try (ManualCluster restored = new ManualCluster(LocalCluster.open(directory), end)) {
+            restored.store("/v1/clicks", clicks("after", end));
+        }
+        try (Stream<Path> files = Files.list(folder.resolve("old/node-1/config"))) {
+            assertThat(files.map(file -> file.getFileName().toString()))
+                    .filteredOn(name -> !name.matches("cluster.def|node.properties|lock|owner|.*draft"))
+                    .contains("first.disks")
+                    .allSatisfy(name -> assertThat(
+                                    first.resolve("of-cluster-" + oldClusterId).resolve(name))
+                            .exists());
+        }
     }
 
     private static String logs(LocalCluster cluster) throws IOException {

@@ -10,6 +10,7 @@ import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.LocalDisk;
+import clickledger.server.node.NodeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +27,15 @@ import picocli.CommandLine.Option;
 @Command(name = "restore", description = "Fill a new node, or a new local cluster, from a backup.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class RestoreCommand implements Callable<Integer> {
-    record Result(String snapshot, String oldClusterId, String completeThrough) {}
+    private static final int MAX_NAMED_TOKENS = 20;
+
+    /** @param revivedTokens those of the working ones that are known to have been revoked after the snapshot */
+    record Result(
+            String snapshot,
+            String oldClusterId,
+            String completeThrough,
+            List<String> workingTokens,
+            List<String> revivedTokens) {}
 
     @Mixin
     private Output output;
@@ -60,6 +69,7 @@ public final class RestoreCommand implements Callable<Integer> {
         } else if (configDir != null && localDir == null && snapshot == null && settings.isEmpty()) {
             NodeConfig config = NodeConfig.read(configDir);
             restore = Restore.forNode(new BackupFolder(from), config);
+            NodeFiles.requireKnownOwner(config);
             restore.seed(config);
         } else {
             throw new ConfigException("give either --dir, or --config without --snapshot and --set");
@@ -67,12 +77,36 @@ public final class RestoreCommand implements Callable<Integer> {
         String through =
                 Instant.ofEpochMilli(restore.snapshot().completeThroughMs()).toString();
         output.report(
-                new Result(restore.name(), restore.snapshot().spec().clusterId(), through),
-                done -> output.line(
-                        "Restored snapshot %s, which is complete up to %s. The cluster seals nothing until you have"
-                                + " started it and accepted that with: clickledger gap",
-                        done.snapshot(), through));
+                new Result(
+                        restore.name(),
+                        restore.snapshot().spec().clusterId(),
+                        through,
+                        restore.workingTokens(),
+                        restore.revivedTokens()),
+                this::describe);
         return 0;
+    }
+
+    private void describe(Result done) {
+        output.line(
+                "Restored snapshot %s, which is complete up to %s. The cluster seals nothing until you have"
+                        + " started it and accepted that with: clickledger gap",
+                done.snapshot(), done.completeThrough());
+        if (!done.workingTokens().isEmpty()) {
+            output.line(
+                    "These tokens work, even if they were revoked after that time: %s.", some(done.workingTokens()));
+        }
+        if (!done.revivedTokens().isEmpty()) {
+            output.line(
+                    "A later snapshot shows that these were, so revoke them again: %s.", some(done.revivedTokens()));
+        }
+    }
+
+    private static String some(List<String> names) {
+        int more = names.size() - MAX_NAMED_TOKENS;
+        return more <= 0
+                ? String.join(", ", names)
+                : String.join(", ", names.subList(0, MAX_NAMED_TOKENS)) + " and " + more + " more, which --json lists";
     }
 
     private Restore createLocal(Path directory) throws IOException {
@@ -92,8 +126,13 @@ public final class RestoreCommand implements Callable<Integer> {
     private static void discardEarlierAttempt(Path directory) throws IOException {
         List<LocalNode> nodes =
                 LocalCluster.exists(directory) ? LocalCluster.open(directory).nodes() : List.of();
-        if (nodes.isEmpty() || !nodes.stream().map(LocalNode::config).allMatch(RestoreCommand::isUnusedRestore)) {
+        if (nodes.isEmpty()) {
             return;
+        }
+        for (LocalNode node : nodes) {
+            if (!isUnusedRestore(node.config())) {
+                return;
+            }
         }
         for (LocalNode node : nodes) {
             new LocalDisk(directory).delete(node.directory().getFileName().toString());
@@ -101,9 +140,9 @@ public final class RestoreCommand implements Callable<Integer> {
         Files.delete(directory.resolve(NewCluster.ADMIN_TOKEN_FILE));
     }
 
-    private static boolean isUnusedRestore(NodeConfig config) {
+    private static boolean isUnusedRestore(NodeConfig config) throws IOException {
         return config.definition().origin() != null
                 && !Files.exists(config.configDir().resolve("lock"))
-                && !Files.exists(config.dataDir().resolve(DiskLabel.FILE));
+                && !DiskLabel.hasServed(config, new LocalDisk(config.dataDir()));
     }
 }

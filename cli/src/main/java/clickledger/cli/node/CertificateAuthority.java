@@ -106,7 +106,7 @@ final class CertificateAuthority {
     private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys)
             throws GeneralSecurityException, IOException {
         Instant now = Instant.now();
-        // Valid from a year back, so that a node whose clock is wrong can still follow its peers.
+        // Valid from a year back, so that a client whose clock is behind accepts it.
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(SERIAL_BITS, new SecureRandom()),

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -37,7 +38,7 @@ record BackedUpFiles(Disk disk, ShardId shard) {
 
     private static final int FORMAT = 1;
     private static final int PIECE_BYTES = 1 << 20;
-    private static final Pattern OWN_NAME = Pattern.compile("\\d+-[0-9a-f]{8}-.+");
+    private static final Pattern OWN_NAME = Pattern.compile("(\\d{1,18})-([0-9a-f]{8})-(.+)");
 
     static boolean isOwn(String name) {
         return OWN_NAME.matcher(name).matches();
@@ -94,6 +95,16 @@ record BackedUpFiles(Disk disk, ShardId shard) {
                 .filter(file -> !file.name().endsWith(FileStore.ARCHIVE_SUFFIX))
                 .toList();
         SmallFile.write(disk, candidates("/" + (last + 1)), FORMAT, new Candidates(passing));
+    }
+
+    /** For when a snapshot is lost, and with it the list of its files. Nothing else lists the folder. */
+    void allMayBecomeUnneeded() throws IOException {
+        mayBecomeUnneeded(disk.list(shard.toString()).stream()
+                .map(OWN_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new FileRef(
+                        name.group(3), Long.parseLong(name.group(1)), HexFormat.fromHexDigits(name.group(2))))
+                .toList());
     }
 
     /** Deletes the files that may have become unneeded, but for those that {@code kept} lists. */

@@ -55,7 +55,7 @@ public final class Backup {
         });
         Snapshot snapshot = fittingSnapshot();
         String name = folder.add(snapshot);
-        folder.prune(keep);
+        folder.prune(keep, progress);
         return new Result(
                 name,
                 Instant.ofEpochMilli(snapshot.completeThroughMs()).toString(),
@@ -64,7 +64,8 @@ public final class Backup {
     }
 
     private void prepare(boolean recheck) throws IOException {
-        Snapshot last = folder.snapshots().isEmpty() ? null : folder.read(folder.newest());
+        String sound = folder.newestSound().orElse(null);
+        Snapshot last = sound == null ? null : folder.read(sound);
         if (last != null && !last.spec().clusterId().equals(spec.clusterId())) {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }

@@ -6,6 +6,7 @@ import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.SmallFile;
 import clickledger.core.backup.Snapshot;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.ShardId;
@@ -22,7 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** The backups of one cluster: numbered snapshots, and a folder for each shard with the files that they share. */
@@ -85,6 +88,24 @@ public record BackupFolder(Disk disk) {
                 .orElseThrow(() -> new ConfigException(describe() + " has no snapshot " + name));
     }
 
+    /** The name of the newest that isn't damaged. */
+    Optional<String> newestSound() throws IOException {
+        for (String name : snapshots().reversed()) {
+            if (readUnlessDamaged(name).isPresent()) {
+                return Optional.of(name);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<Snapshot> readUnlessDamaged(String name) throws IOException {
+        try {
+            return Optional.of(read(name));
+        } catch (DamagedFileException _) {
+            return Optional.empty();
+        }
+    }
+
     /** Where it keeps a shard's file. */
     public String pathOf(ShardId shard, FileRef file) {
         return files(shard).path(file);
@@ -107,16 +128,22 @@ public record BackupFolder(Disk disk) {
 
     /**
      * Deletes the snapshots that {@link Pruning} doesn't keep, and then the files that none of the others needs. It holds one
-     * snapshot at a time.
+     * snapshot at a time. A damaged one can't be restored, so it goes too, and isn't counted.
      */
-    void prune(int keep) throws IOException {
+    void prune(int keep, Consumer<String> progress) throws IOException {
         List<String> newestFirst = snapshots().reversed();
         List<Pruning.Taken> later = new ArrayList<>();
         Map<ShardId, Set<FileRef>> kept = new LinkedHashMap<>();
         List<String> dropped = new ArrayList<>();
+        List<String> damaged = new ArrayList<>();
         for (String name : newestFirst) {
-            Snapshot snapshot = read(name);
-            later.addFirst(new Pruning.Taken(snapshot.completeThroughMs(), snapshot.leaptMs()));
+            Snapshot snapshot = readUnlessDamaged(name).orElse(null);
+            if (snapshot == null) {
+                damaged.add(name);
+                dropped.addFirst(name);
+                continue;
+            }
+            later.addFirst(new Pruning.Taken(snapshot.stampMs(), snapshot.leaptMs()));
             boolean stays = Pruning.keeps(later, 0, keep);
             for (ShardId shard : snapshot.spec().allShards()) {
                 if (stays) {
@@ -128,6 +155,12 @@ public record BackupFolder(Disk disk) {
             }
             if (!stays) {
                 dropped.addFirst(name);
+            }
+        }
+        if (!damaged.isEmpty()) {
+            progress.accept("deleting damaged snapshots: " + String.join(", ", damaged.reversed()));
+            for (ShardId shard : kept.keySet()) {
+                files(shard).allMayBecomeUnneeded();
             }
         }
         // Oldest first, or a crash could leave one that seems to be the last before a leap.

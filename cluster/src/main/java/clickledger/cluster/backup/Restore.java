@@ -11,12 +11,16 @@ import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.control.ControlReplica;
+import clickledger.core.control.ControlSnapshot;
 import clickledger.core.io.FileRef;
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Token;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot on its way into a new cluster. */
@@ -48,6 +52,25 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
         return restore;
+    }
+
+    /** The names of the tokens that work in the new cluster, whatever became of them after the snapshot. */
+    public List<String> workingTokens() {
+        return tokenNames(snapshot, false);
+    }
+
+    /** Those of them that the folder's newest snapshot shows to have been revoked since. */
+    public List<String> revivedTokens() throws IOException {
+        Set<String> revoked =
+                Set.copyOf(tokenNames(folder.read(folder.newestSound().orElse(name)), true));
+        return workingTokens().stream().filter(revoked::contains).toList();
+    }
+
+    private static List<String> tokenNames(Snapshot snapshot, boolean revoked) {
+        return ControlSnapshot.tokens(snapshot.of(ShardId.CONTROL)).stream()
+                .filter(token -> (token.revoked() != null) == revoked)
+                .map(Token::name)
+                .toList();
     }
 
     public ClusterDefinition define(ClusterDefinition fresh) {

@@ -73,6 +73,11 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
         new DiskLabel(config.spec().clusterId(), config.nodeId(), 0, true).write(data);
     }
 
+    /** Whether a node has ever started on the folder. */
+    public static boolean hasServed(NodeConfig config, Disk data) throws IOException {
+        return read(data).filter(DiskLabel::isFromRestore).isEmpty() && isUsed(config, data);
+    }
+
     static DiskLabel readOrCreate(NodeConfig config, Disk data, long newDiskId) throws IOException {
         Optional<DiskLabel> found = requireOwn(config, data);
         if (found.isPresent() && !found.get().isFromRestore()) {

@@ -9,8 +9,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.InstantSource;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -24,6 +28,13 @@ public final class Certificates {
 
     private static final String PEER_PROTOCOL = "TLSv1.3";
 
+    /** Netty's reader, which passes over a key in the same file as the JDK's does not, is for its subclasses alone. */
+    private abstract static class Pem extends SslContext {
+        static X509Certificate[] certificates(File file) throws CertificateException {
+            return toX509Certificates(file);
+        }
+    }
+
     private Certificates() {}
 
     /** For the JDK's own HTTP clients: trusts this authority and no other. */
@@ -33,14 +44,16 @@ public final class Certificates {
     }
 
     /** Each end accepts any certificate of the cluster's own authority, which signs nothing but nodes. */
-    public static PeerTransport.@Nullable Tls forPeers(NodeConfig config) throws SSLException {
+    public static PeerTransport.@Nullable Tls forPeers(NodeConfig config, InstantSource wallClock) throws IOException {
         if (config.definition().local()) {
             requireLoopback(config);
             return null;
         }
-        File authority = file(config, Path.of(AUTHORITY_FILE));
         File certificate = file(config, Path.of(CERTIFICATE_FILE));
         File key = file(config, Path.of(KEY_FILE));
+        TrialHandshake.require(certificate, key);
+        PeerTrust authority = new PeerTrust(
+                read(file(config, Path.of(AUTHORITY_FILE))), read(certificate).getFirst(), wallClock);
         return new PeerTransport.Tls(
                 SslContextBuilder.forServer(certificate, key)
                         .trustManager(authority)
@@ -56,13 +69,32 @@ public final class Certificates {
     }
 
     public static @Nullable SslContext forClients(NodeConfig config) throws SSLException {
-        if (config.definition().local() || config.settings().get(Setting.HTTP_TLS) == Setting.TlsEnd.PROXY) {
+        if (!servesTls(config)) {
             return null;
         }
-        return SslContextBuilder.forServer(
-                        file(config, config.settings().get(Setting.HTTP_CERTIFICATE)),
-                        file(config, config.settings().get(Setting.HTTP_KEY)))
-                .build();
+        File certificate = file(config, config.settings().get(Setting.HTTP_CERTIFICATE));
+        File key = file(config, config.settings().get(Setting.HTTP_KEY));
+        TrialHandshake.require(certificate, key);
+        return SslContextBuilder.forServer(certificate, key).build();
+    }
+
+    public static @Nullable X509Certificate shownToClients(NodeConfig config) throws IOException {
+        return servesTls(config)
+                ? read(file(config, config.settings().get(Setting.HTTP_CERTIFICATE)))
+                        .getFirst()
+                : null;
+    }
+
+    private static boolean servesTls(NodeConfig config) {
+        return !config.definition().local() && config.settings().get(Setting.HTTP_TLS) != Setting.TlsEnd.PROXY;
+    }
+
+    private static List<X509Certificate> read(File file) throws IOException {
+        try {
+            return List.of(Pem.certificates(file));
+        } catch (CertificateException e) {
+            throw new ConfigException("cannot read a certificate from " + file + ": " + e.getMessage());
+        }
     }
 
     private static void requireLoopback(NodeConfig config) {

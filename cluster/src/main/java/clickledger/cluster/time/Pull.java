@@ -24,6 +24,9 @@ final class Pull {
     /** Enough for any leap, and less than the time for which the client retries. */
     private static final long LONGEST_WAIT_MS = 5 * 60_000;
 
+    /** After a leap, so that a backlog which comes in parts doesn't wait anew for each. */
+    private static final long LONGEST_LATER_WAIT_MS = 30_000;
+
     /** The same for a few clicks, whose only proof is that no others come. */
     private static final long LONGEST_SILENCE_MS = 15 * 60_000;
 
@@ -38,6 +41,8 @@ final class Pull {
     private final RecentLows keptValid;
 
     private long goalOffsetMs = NONE;
+    private long longestWaitMs = LONGEST_WAIT_MS;
+    private long tenthOffsetMs = NONE;
     private boolean offered;
     private long onlyEarlySinceMs = NONE;
     private long oldestEarlyOffsetMs;
@@ -78,10 +83,11 @@ final class Pull {
         offered = false;
         recent.oldestFrom(offsetMs - MAX_AGE_MS, elapsedMs)
                 .ifPresent(oldestMs -> keptValid.add(elapsedMs + oldestMs, elapsedMs));
-        tenths.add(recent.reachedByATenth().orElse(offsetMs), elapsedMs);
+        tenthOffsetMs = recent.reachedByATenth().orElse(offsetMs);
+        tenths.add(tenthOffsetMs, elapsedMs);
         tenths.stream()
                 .filter(low ->
-                        elapsedMs - low.sinceMs() >= waitMs(low.value() - offsetMs - MAX_AHEAD_MS, LONGEST_WAIT_MS))
+                        elapsedMs - low.sinceMs() >= waitMs(low.value() - offsetMs - MAX_AHEAD_MS, longestWaitMs))
                 .forEach(low -> goalOffsetMs = Math.max(goalOffsetMs, low.value()));
         // A sender may send nothing newer while its oldest click gets retry, and so never make up a tenth.
         if (onlyEarlySinceMs != NONE
@@ -95,9 +101,10 @@ final class Pull {
         keptValid.add(elapsedMs + offsetMs, elapsedMs);
         long goalMs = Math.min(goalOffsetMs, wallOffsetMs);
         long nextMs = Math.max(offsetMs, Math.min(goalMs, keptValid.lowest() + MAX_STEP_MS - elapsedMs));
-        if (nextMs == goalMs && nextMs - offsetMs > MAX_AHEAD_MS) {
+        if (nextMs == goalMs && nextMs - offsetMs > MAX_AHEAD_MS && tenthOffsetMs <= nextMs + MAX_AHEAD_MS) {
             // The clicks that still wait were less than a tenth, and now count anew.
             clear();
+            longestWaitMs = LONGEST_LATER_WAIT_MS;
         }
         return nextMs;
     }
@@ -108,6 +115,7 @@ final class Pull {
         recent.clear();
         tenths.clear();
         goalOffsetMs = NONE;
+        longestWaitMs = LONGEST_WAIT_MS;
         offered = false;
         onlyEarlySinceMs = NONE;
     }

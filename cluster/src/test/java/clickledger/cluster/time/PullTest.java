@@ -214,6 +214,24 @@ class PullTest {
         assertIsRightAgain();
     }
 
+    @Test
+    void aBacklogThatComesInPartsOfHoursIsThroughInMinutes() {
+        long stoppedMs = clocks.trueMs;
+        clocks.outage(3 * DAY);
+        long startMs = clocks.trueMs;
+        for (long fromMs = stoppedMs; fromMs < startMs; fromMs += 12 * HOUR) {
+            long[] part = LongStream.iterate(fromMs, timeMs -> timeMs + 30 * SECOND)
+                    .limit(1440)
+                    .toArray();
+            while (part.length > 0) {
+                assertThat(clocks.trueMs - startMs).isLessThan(23 * MINUTE);
+                part = offerAndKeepRetries(1, part);
+                clocks.run(SECOND);
+            }
+        }
+        assertThat(rejected).isZero();
+    }
+
     private void restartWithClocksThreeDaysAhead() {
         clocks.setAllWallErrors(3 * DAY);
         clocks.outage(SECOND);

@@ -38,6 +38,7 @@ public final class ControlReplica implements Replica {
 
     static final String PERIODS = "periods";
     static final String RULES = "rules";
+    static final String TOKENS = "tokens";
 
     /** Such an entry changes nothing, but a checkpoint follows it at once. */
     private static final String NO_CONCERN = "";
@@ -70,7 +71,7 @@ public final class ControlReplica implements Replica {
                 add(GapKeeper.NAME, saved, (control, state) -> new GapKeeper(control, state, clock::nowMsOrRefuse));
         add(PERIODS, saved, (control, state) -> new Periods(control, state, clock, gap));
         add(RULES, saved, (control, state) -> new RuleTable(control, state, clock, heapBytes));
-        add("tokens", saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse));
+        add(TOKENS, saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse));
         new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
         saved.keySet().forEach(this::concern);
     }

@@ -2,7 +2,10 @@ package clickledger.core.control;
 
 import clickledger.core.fraud.RuleRewind;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenTable;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -10,6 +13,11 @@ import java.util.Optional;
 /** The control shard's part of a backup, made from one checkpoint before the other shards' and one after. */
 public final class ControlSnapshot {
     private ControlSnapshot() {}
+
+    public static List<Token> tokens(Checkpoint checkpoint) {
+        return TokenTable.tokensIn(
+                Objects.requireNonNull(ControlReplica.load(checkpoint).get(ControlReplica.TOKENS)));
+    }
 
     /** Empty if a period was sealed in between, since the ledger's checkpoints may not have closed it. */
     public static Optional<Checkpoint> between(Checkpoint before, Checkpoint after, int clickShards) {

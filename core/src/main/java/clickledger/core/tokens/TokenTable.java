@@ -56,6 +56,13 @@ public final class TokenTable implements Concern {
         }
     }
 
+    /** The tokens of a saved state, by name. */
+    public static List<Token> tokensIn(byte[] saved) {
+        NavigableMap<String, Token> latest = new TreeMap<>();
+        Wire.decode(saved, Saved.class).changes().forEach(token -> latest.put(token.name(), token));
+        return List.copyOf(latest.values());
+    }
+
     @Override
     public Object apply(Object entry) {
         return switch ((Entry) entry) {

@@ -22,6 +22,7 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.server.admin.auth.TokenCache;
+import clickledger.server.admin.health.CertificateWatch;
 import clickledger.server.admin.health.SideDisks;
 import clickledger.server.admin.retention.Retention;
 import clickledger.server.console.ConsoleRoutes;
@@ -82,6 +83,7 @@ public final class Node implements AutoCloseable {
                 config.configDir().resolve("lock"), "another process runs the node of " + config.configDir()));
         own(DataFolder.take(config, data -> {
             DiskLabel.requireOwn(config, data);
+            NodeFiles.claim(config);
             FolderMigration.run(config, new LocalDisk(config.configDir()), data);
         }));
         LocalMachine machine = own(new LocalMachine(config.dataDir(), config.configDir(), environment.wallClock()));
@@ -89,7 +91,11 @@ public final class Node implements AutoCloseable {
         Directory directory = roster.directory();
 
         PeerTransport transport = own(new PeerTransport(
-                config.nodeId(), config.spec().clusterId(), directory, Certificates.forPeers(config), machine));
+                config.nodeId(),
+                config.spec().clusterId(),
+                directory,
+                Certificates.forPeers(config, environment.wallClock()),
+                machine));
 
         // Finding the formats takes a moment, which would otherwise stall the first connection.
         LOG.debug("{} formats are known", FormatCatalog.all().size());
@@ -107,6 +113,11 @@ public final class Node implements AutoCloseable {
         RaftHost host = replication.host();
         own(Retention.start(config, router, host));
         own(SideDisks.start(config, transport));
+        CertificateWatch.start(
+                Certificates.shownToClients(config),
+                () -> peers.clock().status().wallMs(),
+                machine.loop(),
+                transport);
         own(RecountService.start(config, transport, new HostedArchives(host)));
 
         NodeServices services = new NodeServices(

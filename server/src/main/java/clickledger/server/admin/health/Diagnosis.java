@@ -73,6 +73,12 @@ final class Diagnosis {
             problems.add("clicks at the machines' time get retry, because " + apart(clock));
         }
         for (Peers.NodeView node : progress.nodes()) {
+            CertificateWatch.Report certificate =
+                    details.certificates().get(node.member().id());
+            if (certificate != null && certificate.problem() != null) {
+                problems.add("clients refuse node " + node.member().id() + ", because its certificate "
+                        + certificate.problem());
+            }
             GatewayReport gateway = details.gateways().get(node.member().id());
             if (gateway != null && gateway.refusing()) {
                 problems.add("node " + node.member().id() + " refuses writes, because the click shards don't keep up");

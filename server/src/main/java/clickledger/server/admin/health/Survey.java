@@ -55,7 +55,8 @@ public record Survey(Progress progress, Details details) {
             Map<ShardId, ClickShardStatus> clicks,
             Map<Integer, HostReport> hosts,
             Map<Integer, GatewayReport> gateways,
-            Map<Integer, SideDisks.Report> sideDisks) {
+            Map<Integer, SideDisks.Report> sideDisks,
+            Map<Integer, CertificateWatch.Report> certificates) {
 
         List<SideDisks.Space> sideDisksOf(int node) {
             SideDisks.Report report = sideDisks.get(node);
@@ -88,15 +89,22 @@ public record Survey(Progress progress, Details details) {
     private static CompletableFuture<Details> details(NodeServices node) {
         List<Integer> ids =
                 node.nodes().get().stream().map(view -> view.member().id()).toList();
-        var replicas =
-                ifAnswered(ask(node, ShardId.CONTROL, new RosterChange.Read()).thenApply(Roster::replicas));
+        var roster = ifAnswered(ask(node, ShardId.CONTROL, new RosterChange.Read()));
+        var replicas = roster.thenApply(known -> known.map(Roster::replicas));
         var clicks = fromEach(node.spec().shards(ShardId.Kind.CLICK), shard -> ask(node, shard, new ReadClickStatus()));
         var hosts = fromNodes(node, ids, new HostReport.Read());
         var gateways = fromNodes(node, ids, new GatewayReport.Read());
         var sideDisks = fromNodes(node, ids, new SideDisks.Read());
-        return CompletableFuture.allOf(replicas, clicks, hosts, gateways, sideDisks)
+        var certificates = roster.thenCompose(known -> fromNodes(
+                node, known.map(Roster::formatVersion).orElse(1) >= 2 ? ids : List.of(), new CertificateWatch.Read()));
+        return CompletableFuture.allOf(replicas, clicks, hosts, gateways, certificates, sideDisks)
                 .thenApply(_ -> new Details(
-                        replicas.join().orElse(null), clicks.join(), hosts.join(), gateways.join(), sideDisks.join()));
+                        replicas.join().orElse(null),
+                        clicks.join(),
+                        hosts.join(),
+                        gateways.join(),
+                        sideDisks.join(),
+                        certificates.join()));
     }
 
     static <R> CompletableFuture<Map<Integer, R>> fromNodes(NodeServices node, List<Integer> ids, Request<R> request) {

@@ -68,7 +68,7 @@ class HealthTest {
     private Health health() {
         Survey.Progress progress = new Survey.Progress(SPEC, nodes, NOW_MS, null, nextSeal, ledgers);
         return Health.of(
-                new Survey(progress, new Survey.Details(replicas, clicks, hosts, gateways, sideDisks)),
+                new Survey(progress, new Survey.Details(replicas, clicks, hosts, gateways, sideDisks, Map.of())),
                 Upgrade.of(List.of(), Map.of()),
                 1);
     }

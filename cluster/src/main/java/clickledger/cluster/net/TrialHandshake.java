@@ -1,0 +1,50 @@
+package clickledger.cluster.net;
+
+import clickledger.cluster.config.ConfigException;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.File;
+import javax.net.ssl.SSLException;
+
+/** Shakes hands in memory, since a key that is not its certificate's loads without an error and fails only at the client. */
+final class TrialHandshake {
+    private TrialHandshake() {}
+
+    static void require(File certificate, File key) throws SSLException {
+        // Whom to trust is up to the real clients. The signature is checked all the same.
+        EmbeddedChannel client = channel(SslContextBuilder.forClient()
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .endpointIdentificationAlgorithm(null)
+                .build());
+        EmbeddedChannel server =
+                channel(SslContextBuilder.forServer(certificate, key).build());
+        try {
+            while (!client.outboundMessages().isEmpty()) {
+                pass(client, server);
+                pass(server, client);
+            }
+        } catch (DecoderException e) {
+            throw new ConfigException(
+                    key + " does not work with the certificate " + certificate + ": " + e.getMessage());
+        } finally {
+            var _ = client.close();
+            var _ = server.close();
+            client.releaseOutbound();
+            server.releaseOutbound();
+        }
+    }
+
+    private static EmbeddedChannel channel(SslContext context) {
+        return new EmbeddedChannel(context.newHandler(UnpooledByteBufAllocator.DEFAULT));
+    }
+
+    private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
+        for (Object bytes = from.readOutbound(); bytes != null; bytes = from.readOutbound()) {
+            to.writeInbound(bytes);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package clickledger.server.node;
+
+import clickledger.cluster.config.ConfigException;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.machine.SmallFile;
+import clickledger.core.io.Format;
+import clickledger.storage.disk.Durable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a running node writes beside its configuration. None of it names its cluster, and it is left behind when a new
+ * cluster's folder is copied over the old one.
+ */
+public final class NodeFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeFiles.class);
+    private static final String OWNER_FILE = "owner";
+    private static final int FORMAT = 1;
+    private static final List<String> OF_ANY_NODE =
+            List.of("clock", "first.disks", "progress.marks", "progress.marks.0.2.0", "peers.marks");
+
+    /** The folder of a node that joins later comes with its own. */
+    private static final List<String> OF_A_FOUNDER = List.of("roster", "seen-tokens");
+
+    @Format(value = "node.files-owner", since = 2)
+    private record Owner(String clusterId) {}
+
+    private NodeFiles() {}
+
+    /** Sets another cluster's files aside, and notes that those from now on are this one's. */
+    static void claim(NodeConfig config) throws IOException {
+        Disk folder = new LocalDisk(config.configDir());
+        Owner own = new Owner(config.spec().clusterId());
+        Owner found = owner(folder).orElse(null);
+        if (found == null) {
+            try {
+                SmallFile.write(folder, OWNER_FILE, FORMAT, own);
+            } catch (IOException e) {
+                // A node starts with a full configuration disk too.
+                LOG.warn("cannot note the cluster in {}: {}", config.configDir(), e.toString());
+            }
+        } else if (!found.equals(own)) {
+            Path aside = config.configDir().resolve("of-cluster-" + found.clusterId());
+            LOG.warn("moving what a node of another cluster has left to {}", aside);
+            Durable.createDirectories(aside);
+            for (String name : present(config)) {
+                Durable.move(config.configDir().resolve(name), aside.resolve(name));
+            }
+            SmallFile.write(folder, OWNER_FILE, FORMAT, own);
+        }
+    }
+
+    /** For a node that has never started. Earlier releases noted no owner, so a start would take their files for its own. */
+    public static void requireKnownOwner(NodeConfig config) throws IOException {
+        List<String> left = present(config);
+        if (!left.isEmpty() && owner(new LocalDisk(config.configDir())).isEmpty()) {
+            throw new ConfigException(config.configDir() + " holds files that a node wrote before ("
+                    + String.join(", ", left) + "); a restore needs the folder from init alone");
+        }
+    }
+
+    private static List<String> present(NodeConfig config) {
+        boolean founder = config.generation() == 0
+                && config.definition().founders().stream().anyMatch(member -> member.id() == config.nodeId());
+        return Stream.concat(OF_ANY_NODE.stream(), founder ? OF_A_FOUNDER.stream() : Stream.empty())
+                .filter(name -> Files.exists(config.configDir().resolve(name)))
+                .toList();
+    }
+
+    private static Optional<Owner> owner(Disk folder) throws IOException {
+        return SmallFile.readUnlessDamaged(folder, OWNER_FILE, FORMAT, Owner.class);
+    }
+}
