@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A throwaway embedded DuckDB, held to its limits, which loads nothing from the network. Its SQL may name values as
- * <code>${name}</code>. An interrupt of the calling thread stops it before the next statement.
+ * <code>${name}</code>, outside quotes. An interrupt of the calling thread stops it before the next statement.
  */
 public final class Database implements AutoCloseable {
     /** Takes one row of a result. */
@@ -47,7 +47,12 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private static final Pattern NAME = Pattern.compile("\\$\\{(\\w+)}");
+    /** A name, or else a text or a comment, in which what looks like one is none. */
+    private static final Pattern NAME = Pattern.compile("\\$\\{(\\w+)}|'[^']*+'|\"[^\"]*+\"|--.*+");
+
+    /** DuckDB's own words. Those for the cause of a failed write are the system's, in its language. */
+    private static final Pattern NO_ROOM = Pattern.compile(
+            "Out of Memory Error|Could not (write|fsync|truncate) file|Failed to create directory");
 
     private final DuckDBConnection connection;
     private final Map<String, String> values = new HashMap<>();
@@ -58,7 +63,7 @@ public final class Database implements AutoCloseable {
         settings.setProperty("autoload_known_extensions", "false");
         settings.setProperty("threads", Integer.toString(limits.threads()));
         settings.setProperty("memory_limit", limits.memoryBytes() + "B");
-        settings.setProperty("temp_directory", spillFolder.toString());
+        settings.setProperty("temp_directory", spillFolder.toAbsolutePath().toString());
         settings.setProperty("preserve_insertion_order", "false");
         try {
             connection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
@@ -72,6 +77,8 @@ public final class Database implements AutoCloseable {
         execute("SET enable_external_file_cache = false");
         // With the default, the other threads stall while Java reads a result.
         execute("SET streaming_buffer_size = '16MB'");
+        // For Headway.
+        execute("SET enable_progress_bar_print = false; SET enable_progress_bar = true; SET progress_bar_time = 0");
     }
 
     /** The text of a SQL file of this package. */
@@ -83,13 +90,15 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    public static String literal(Object text) {
+    /** A path becomes absolute, since DuckDB would take a leading tilde for the home folder. */
+    public static String literal(Object value) {
+        Object text = value instanceof Path path ? path.toAbsolutePath() : value;
         return "'" + text.toString().replace("'", "''") + "'";
     }
 
     /** A file pattern that matches this file alone. */
     public static String pattern(Path file) {
-        return literal(file.toString().replaceAll("[*?\\[]", "[$0]"));
+        return literal(file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"));
     }
 
     /** A table of the rows of at least one file, wherever they lie and whatever their folders are called. */
@@ -112,7 +121,7 @@ public final class Database implements AutoCloseable {
 
     public void execute(String sql) {
         try (Statement statement = statement()) {
-            statement.execute(expand(sql));
+            Headway.during(statement, () -> statement.execute(expand(sql)));
         } catch (SQLException e) {
             throw failure(e);
         }
@@ -120,11 +129,15 @@ public final class Database implements AutoCloseable {
 
     /** For a small result, which it holds whole. */
     public void query(String sql, RowReader reader) {
-        try (Statement statement = statement();
-                ResultSet rows = statement.executeQuery(expand(sql))) {
-            while (rows.next()) {
-                reader.read(rows);
-            }
+        try (Statement statement = statement()) {
+            Headway.during(statement, () -> {
+                try (ResultSet rows = statement.executeQuery(expand(sql))) {
+                    while (rows.next()) {
+                        Headway.step();
+                        reader.read(rows);
+                    }
+                }
+            });
         } catch (SQLException e) {
             throw failure(e);
         }
@@ -221,13 +234,13 @@ public final class Database implements AutoCloseable {
     private String expand(String sql) {
         return NAME.matcher(sql)
                 .replaceAll(name ->
-                        Matcher.quoteReplacement(Objects.requireNonNull(values.get(name.group(1)), name.group())));
+                        Matcher.quoteReplacement(name.group(1) == null ? name.group() : Objects.requireNonNull(values.get(name.group(1)), name.group())));
     }
 
-    private static IllegalStateException failure(SQLException cause) {
+    static IllegalStateException failure(SQLException cause) {
         String firstLine =
                 String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
-        return firstLine.contains("Out of Memory Error") || firstLine.contains("No space left on device")
+        return NO_ROOM.matcher(firstLine).find()
                 ? new OutOfRoomException("DuckDB: " + firstLine, cause)
                 : new IllegalStateException("DuckDB: " + firstLine, cause);
     }

@@ -2,9 +2,16 @@ package clickledger.recount;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.duckdb.DuckDBColumnType.BIGINT;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +61,30 @@ class DatabaseTest {
                 BIGINT);
         assertThatThrownBy(() -> database.number("SELECT count(exhaust(range)) FROM range(10)"))
                 .hasMessageContaining("no heap");
+    }
+
+    @Test
+    void whatLooksLikeANameWithinQuotesIsText() {
+        database.set("n", 7L);
+        assertThat(database.number("-- it's ${unset}\nSELECT ${n} + length('a''${n}') + length('${HOSTNAME}') AS \"${x}\""))
+                .isEqualTo(7 + 6 + 11);
+    }
+
+    @Test
+    void aRelativePathIsNotTakenForAHomeFolder() {
+        Path file = Path.of("~audit");
+        assertThat(List.of(Database.literal(file), Database.pattern(file))).allMatch(sql -> sql.startsWith("'/"));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFullDiskIsKnownInAnyLanguage(@TempDir Path folder) throws IOException {
+        Path file = Files.createSymbolicLink(folder.resolve("full"), Path.of("/dev/full"));
+        Throwable full = catchThrowable(() -> database.execute("COPY (FROM range(100000)) TO " + Database.literal(file) + " (FORMAT parquet, USE_TMP_FILE false)"));
+        String german = full.getCause().getMessage().replace("No space left on device", "Auf dem Ger\u00e4t ist kein Speicherplatz mehr");
+
+        assertThat(List.of(full, Database.failure(new SQLException(german))))
+                .hasOnlyElementsOfType(Database.OutOfRoomException.class);
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,14 +29,18 @@ class OldRowsTest {
     private static final PeriodBorders BORDERS = new PeriodBorders(START_MS, START_MS + DAY_MS, 0);
     private static final long OLD_MS = START_MS - 40 * DAY_MS + DAY_MS / 2;
 
-    @TempDir
-    Path folder;
+    private Path folder;
 
     private final List<Row> log = new ArrayList<>();
     private final Set<String> opened = new HashSet<>();
     private List<SegmentFiles> manifest;
 
     private record Outcome(long voided, Counts counts, long carriedAttempts, long carriedVerdicts) {}
+
+    @BeforeEach
+    void useAnAwkwardFolder(@TempDir Path temporary) throws IOException {
+        folder = Files.createDirectory(temporary.resolve("it's [a] -- ${HOSTNAME} ${rows}"));
+    }
 
     @Test
     void aVoidOnAnOldClickOpensOnlyThatClicksFile() {

@@ -10,6 +10,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.backup.Gap;
 import clickledger.core.backup.GapKeeper;
+import clickledger.cluster.group.RaftMember;
+import clickledger.core.clicks.archive.CarriedFile;
+import clickledger.core.clicks.archive.CarriedFiles;
+import clickledger.core.io.FileRef;
+import clickledger.core.ledger.WindowKey;
+import clickledger.core.replica.Done;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
@@ -190,6 +196,109 @@ class SealGuardsTest {
         assertThat(status(PERIOD).seal()).isNotNull();
     }
 
+    /** The stale node has another place in each shard's list, so no one way to pick pairs avoids it in both. */
+    @Test
+    void oneStaleLedgerReplicaHoldsNothingUp() {
+        ScriptedCluster fourNodes = new ScriptedCluster(specOf(1, 2)) {
+            @Override
+            public List<Integer> servingNodes(ShardId shard) {
+                return shard.equals(ShardId.ledger(1)) ? List.of(1, 2, 3) : List.of(0, 1, 2);
+            }
+
+            @Override
+            public <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs) {
+                return node == 1
+                        ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.CONFLICT, "it has not closed"))
+                        : super.callReplica(node % 3, shard, request, timeoutMs);
+            }
+        };
+        Arrays.fill(fourNodes.recountedClicks, 10);
+
+        assertSeals(fourNodes);
+    }
+
+    @Test
+    void aNodeThatNeverGivesItsCarriedFilesIsLeft() {
+        CarriedFile file = new CarriedFile(new FileRef("attempts_carried", 1, 1), "f", 1);
+
+        assertSeals(new ScriptedCluster(SPEC) {
+            @Override
+            public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
+                return request instanceof CarriedFiles.Keep(var _, int from) && from == 0
+                        ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no answer"))
+                        : super.callLeader(shard, request, timeoutMs);
+            }
+
+            @Override
+            Object answer(int node, Request<?> request) {
+                Object answer = request instanceof CarriedFiles.Keep ? Done.DONE : super.answer(node, request);
+                return answer instanceof Recounting.Progress(Recounting.Result sound)
+                        ? result(
+                                sound.partitions(),
+                                new Seal.ArchiveCut(5, 1, "f", List.of(), List.of(), 0L, 7L, List.of(file), null))
+                        : answer;
+            }
+        });
+    }
+
+    @Test
+    void twoRecountsThatDifferOnlyInSumsOfZeroAgree() {
+        ScriptedCluster sliced = new ScriptedCluster(SPEC) {
+            @Override
+            Object answer(int node, Request<?> request) {
+                Object answer = super.answer(node, request);
+                return answer instanceof Recounting.Progress(Recounting.Result sound)
+                        ? result(
+                                List.of(sound.partitions().getFirst(), new Sealing.PartitionSum(1 + node, Amounts.ZERO, 0)),
+                                sound.archive())
+                        : answer;
+            }
+        };
+        Arrays.fill(sliced.ledgerClicks, 7);
+
+        assertSeals(sliced);
+    }
+
+    @Test
+    void aRoundOfAdjustmentsFitsOneLogEntryWithTheMostShards() {
+        Amounts most = new Amounts(Long.MAX_VALUE, Long.MAX_VALUE, BigInteger.TEN.pow(30));
+        List<Sealing.WindowSum> windows = LongStream.range(0, 25_000)
+                .mapToObj(ad -> new Sealing.WindowSum(new WindowKey(Long.MAX_VALUE, Long.MAX_VALUE - 25_000 + ad, 1), most))
+                .toList();
+        List<Sealing.Adjust> rounds = new ArrayList<>();
+        ScriptedCluster wide = new ScriptedCluster(specOf(512, 1)) {
+            @Override
+            Object answer(int node, Request<?> request) {
+                if (request instanceof Sealing.Adjust adjust) {
+                    rounds.add(adjust);
+                    away.add(ShardId.Kind.LEDGER);
+                }
+                return request instanceof Sealing.SumWindows ? new Sealing.WindowSums(0, windows) : super.answer(node, request);
+            }
+        };
+
+        wide.ask(new SetClock(CUT_MS));
+        wide.loop.run(2000);
+
+        assertThat(Wire.encode(rounds.getFirst()).length).isBetween(1 << 20, RaftMember.MAX_ENTRY_BYTES);
+    }
+
+    private static void assertSeals(ScriptedCluster other) {
+        other.ask(new SetClock(CUT_MS));
+        other.loop.run(60_000);
+        PeriodStatus status = other.ask(new GetPeriod(PERIOD));
+        assertThat(status.seal()).as("%s", status.waitingFor()).isNotNull();
+    }
+
+    private static Recounting.Progress result(List<Sealing.PartitionSum> partitions, Seal.ArchiveCut archive) {
+        return new Recounting.Progress(new Recounting.Result(partitions, Amounts.ZERO, 0, 0, 0, 0, archive));
+    }
+
+    private static ClusterSpec specOf(int clickShards, int ledgerShards) {
+        return new ClusterSpec(
+                "test", SPEC.createdAtMs(), true, SPEC.calendar(), "USD", 2, clickShards, ledgerShards, ClusterSpec.Salting.HOT, 0, 1000);
+    }
+
     @Test
     void theSealAccountsForEveryAttempt() {
         Amounts total = new Amounts(5, 30, BigInteger.valueOf(500));
@@ -248,8 +357,7 @@ class SealGuardsTest {
 
     @Test
     void invoiceNumbersRunThroughTheShardsAndThePeriods() {
-        ScriptedCluster twoLedgers = new ScriptedCluster(new ClusterSpec(
-                "test", SPEC.createdAtMs(), true, SPEC.calendar(), "USD", 2, 1, 2, ClusterSpec.Salting.HOT, 0, 1000));
+        ScriptedCluster twoLedgers = new ScriptedCluster(specOf(1, 2));
         Arrays.fill(twoLedgers.recountedClicks, 10);
 
         twoLedgers.ask(new SetClock(CUT_MS + DAY_MS));

@@ -91,7 +91,9 @@ final class Applier {
 
     CompletableFuture<Object> propose(byte[] entry) {
         if (entry.length == 0 || entry.length > RaftMember.MAX_ENTRY_BYTES) {
-            throw new IllegalArgumentException("an entry can't have " + entry.length + " bytes");
+            // The request that led here would stop each leader in turn.
+            return loop.adopt(CompletableFuture.failedFuture(
+                    new Refusal(Refusal.Code.INVALID, "a log entry can't have " + entry.length + " bytes")));
         }
         long term = leadingTerm();
         if (term < 0) {

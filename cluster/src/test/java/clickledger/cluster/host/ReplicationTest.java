@@ -13,6 +13,7 @@ import clickledger.core.replica.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -110,6 +111,17 @@ class ReplicationTest {
             cluster.add(1, RaftMember.MAX_ENTRY_BYTES - Long.BYTES);
             cluster.node(2).stop();
             cluster.node(2).start();
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aLargerEntryIsRefusedAndStopsNoReplica() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 1, 1)) {
+            assertThat(cluster.add(cluster.node(1), RaftMember.MAX_ENTRY_BYTES, 60_000))
+                    .failsWithin(Duration.ofMinutes(2))
+                    .withThrowableThat()
+                    .withMessageContaining("a log entry can't have");
             cluster.assertNothingLost();
         }
     }

@@ -6,6 +6,7 @@ import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing.Adjust;
 import clickledger.core.ledger.Sealing.Adjusted;
+import clickledger.core.ledger.Sealing.PartitionSum;
 import clickledger.core.ledger.Sealing.PartitionSums;
 import clickledger.core.ledger.Sealing.SumPartitions;
 import clickledger.core.ledger.WindowKey;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,11 @@ final class Adjuster {
     private static final Logger LOG = LoggerFactory.getLogger(Adjuster.class);
 
     private static final int MAX_WINDOWS = 20_000;
+
+    /** A round is one log entry, and each window's evidence names a node or two for each click shard. */
+    private static final int MAX_BYTES = 12 << 20;
+
+    private static final int BYTES_A_WINDOW = 450;
 
     private static final long FIRST_TIMEOUT_MS = 10_000;
     private static final long LAST_TIMEOUT_MS = 1_800_000;
@@ -85,7 +92,7 @@ final class Adjuster {
                 second -> waits.until("a second recount of " + second.shard(), second::result)
                         .thenAccept(again -> {
                             Result result = recounts.get(second.shard().index());
-                            if (!Set.copyOf(again.partitions()).equals(Set.copyOf(result.partitions()))) {
+                            if (!figures(again).equals(figures(result))) {
                                 Recounter first = recounters.get(second.shard().index());
                                 String nodes = first.node() + " and " + second.node();
                                 first.moveOn();
@@ -99,13 +106,16 @@ final class Adjuster {
                         }));
     }
 
+    /** Which sums of zero a recount lists depends on how it was sliced. */
+    private static Set<PartitionSum> figures(Result recount) {
+        return recount.partitions().stream()
+                .filter(sum -> !sum.total().equals(Amounts.ZERO) || sum.digest() != 0)
+                .collect(Collectors.toSet());
+    }
+
     /** An adjustment reaches every replica, so it must not answer a miscount that only one of them has. */
     private CompletableFuture<?> confirmLedger(ShardId ledger, PartitionSums compared) {
-        return pairs.ask(ledger, new SumPartitions(period), "sums", timeoutMs).thenAccept(sums -> {
-            if (!sums.equals(compared)) {
-                throw conflict(ledger + " has other sums on two replicas than on its leader");
-            }
-        });
+        return pairs.ask(ledger, new SumPartitions(period), compared::equals, "sums", timeoutMs);
     }
 
     private CompletableFuture<Adjusted> write(ShardId ledger, SortedMap<WindowKey, Sides> windows, long basedOn) {
@@ -115,7 +125,7 @@ final class Adjuster {
                         ? ""
                         : " and " + secondOpinions.stream().map(Recounter::node).toList());
         List<Adjustment> adjustments = windows.entrySet().stream()
-                .limit(MAX_WINDOWS)
+                .limit(Math.min(MAX_WINDOWS, MAX_BYTES / (BYTES_A_WINDOW + where.length())))
                 .map(window -> adjustment(window.getKey(), window.getValue(), where))
                 .toList();
         LOG.warn(

@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets one click shard recounted by one of its replicas. It stays with a node, which keeps the work done so far, until
- * that stops serving or has failed for a while.
+ * that stops serving or has failed for a while. A node whose recount stands still fails it.
  */
 final class Recounter {
     private static final int NO_NODE = -1;
     private static final long PATIENCE_MS = 5000;
     private static final long POLL_TIMEOUT_MS = 5000;
     private static final long KEEP_TIMEOUT_MS = 10_000;
+    private static final long FIRST_KEEP_PATIENCE_MS = 30_000;
 
     private final ReplicaContext context;
     private final ShardId shard;
@@ -31,6 +32,10 @@ final class Recounter {
     private int turn;
     private int node = NO_NODE;
     private @Nullable Long failingSinceMs;
+    private @Nullable Long keepingSinceMs;
+
+    /** It doubles with each node that is given up, so a copy that is only slow comes to an end. */
+    private long keepPatienceMs = FIRST_KEEP_PATIENCE_MS;
 
     /** With {@code toAvoid}, it gives a second opinion and never uses that one's node. */
     Recounter(ReplicaContext context, ShardId shard, int period, @Nullable Recounter toAvoid) {
@@ -69,7 +74,7 @@ final class Recounter {
         });
     }
 
-    /** Has the shard keep the files that its latest result carries, which only its node has yet. */
+    /** Has the shard keep the files that its latest result carries, which only its node has yet. If that never gives them, another recounts. */
     CompletableFuture<Done> keepCarried(Recounting.Result result) {
         List<FileRef> files = Objects.requireNonNull(result.archive().carried()).stream()
                 .map(CarriedFile::ref)
@@ -79,7 +84,18 @@ final class Recounter {
         }
         return context.shards()
                 .callLeader(shard, new CarriedFiles.Keep(files, node), KEEP_TIMEOUT_MS)
-                .exceptionally(failure -> {
+                .handle((done, failure) -> {
+                    long nowMs = context.loop().elapsedMs();
+                    if (failure == null) {
+                        keepingSinceMs = null;
+                        return done;
+                    }
+                    if (keepingSinceMs == null) {
+                        keepingSinceMs = nowMs;
+                    } else if (nowMs - keepingSinceMs > keepPatienceMs) {
+                        keepPatienceMs *= 2;
+                        moveOn();
+                    }
                     Refusal refusal = Refusal.of(failure);
                     throw new Refusal(
                             refusal.code(), "copying the old rows that " + shard + " carries: " + refusal.getMessage());
@@ -90,6 +106,7 @@ final class Recounter {
         turn++;
         node = NO_NODE;
         failingSinceMs = null;
+        keepingSinceMs = null;
     }
 
     <R> CompletableFuture<R> call(Request<R> request, long timeoutMs) {

@@ -138,16 +138,9 @@ final class Sealer {
                 ledger -> pairs.ask(
                                 ledger,
                                 new HashPeriod(period, firstNumbers.get(ledger.index())),
+                                hashed -> hashed.closed().equals(closes.get(ledger.index())),
                                 "invoices",
-                                LEDGER_TIMEOUT_MS)
-                        .thenApply(hashed -> {
-                            if (!hashed.closed().equals(closes.get(ledger.index()))) {
-                                throw new Refusal(
-                                        Refusal.Code.CONFLICT,
-                                        ledger + " has other invoices on two replicas than on its leader");
-                            }
-                            return hashed;
-                        }));
+                                LEDGER_TIMEOUT_MS));
     }
 
     private CompletableFuture<ClosedPeriod> close(ShardId ledger, PartitionSums compared) {

@@ -10,7 +10,6 @@ import clickledger.server.http.Call;
 import clickledger.server.http.Id;
 import clickledger.server.http.LogCursor;
 import clickledger.server.http.NodeServices;
-import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
 import clickledger.server.recount.FindingLists;
 import java.time.Instant;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The conflicts and unmatched verdicts that a seal counts, one click shard after another. */
 public final class FindingRoutes {
-    private static final long TIMEOUT_MS = 5_000;
-
     private final NodeServices node;
     private final SealCache seals;
 
@@ -112,29 +109,22 @@ public final class FindingRoutes {
         return seals.of(listing.period()).thenCompose(seal -> {
             Reconciliation counts = seal.recount();
             boolean none = (listing.ofConflicts() ? counts.conflicts() : counts.unmatchedVerdicts()) == 0;
-            return fill(listing, none ? new LogCursor(node.spec().clickShards(), 0) : from);
+            return fill(new FindingSources(node.shards()), listing, none ? new LogCursor(node.spec().clickShards(), 0) : from);
         });
     }
 
-    private CompletableFuture<LogCursor> fill(Listing listing, LogCursor at) {
+    private CompletableFuture<LogCursor> fill(FindingSources sources, Listing listing, LogCursor at) {
         if (at.isEnd(node.spec()) || listing.room() == 0) {
             return CompletableFuture.completedFuture(at);
         }
         ShardId shard = ShardId.click(at.shard());
-        List<Integer> serving =
-                node.shards().servingNodes(shard).stream().sorted().toList();
-        if (serving.isEmpty()) {
-            throw Problem.unavailable("no replica of " + shard + " serves");
-        }
-        // Sealing tries this node first too, so it most likely has the list.
-        int recounter = serving.get(shard.index() % serving.size());
         FindingLists.Read read =
                 new FindingLists.Read(shard, listing.period(), listing.ofConflicts(), at.position(), listing.room());
-        return node.shards().callNode(recounter, read, TIMEOUT_MS).thenCompose(page -> {
+        return sources.read(read).thenCompose(page -> {
             page.conflicts().forEach(found -> listing.conflicts().add(Conflict.of(found)));
             page.unmatched().forEach(found -> listing.verdicts().add(UnmatchedVerdict.of(found)));
             if (listing.room() > 0) {
-                return fill(listing, at.nextShard());
+                return fill(sources, listing, at.nextShard());
             }
             long last = listing.ofConflicts()
                     ? page.conflicts().getLast().position()

@@ -12,18 +12,15 @@ import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,22 +50,29 @@ public final class FindingLists {
     private static final int MAX_WAITING_LISTS = 16;
     private static final int MAX_WAITING_PAGES = 64;
     private static final long ANSWER_WITHIN_MS = 2000;
+    private static final int NICE = 10;
+    private static final String BEING_MADE = "the period is being recounted for this list; ask again soon";
 
     private final Path folder;
     private final Limits limits;
     private final Recounts recounts;
-    private final ExecutorService maker = oneThread("findings-recount", MAX_WAITING_LISTS);
+    private final RecountThread maker;
 
     /** One page at a time bounds the memory. */
-    private final ExecutorService reader = oneThread("findings-read", MAX_WAITING_PAGES);
+    private final RecountThread reader;
 
     /** The sizes in bytes, oldest first. Guarded by this. */
     private final SequencedMap<Path, Long> kept = new LinkedHashMap<>();
 
+    /** The same lists, for a caller that must not wait for the lock, which is held while files move. */
+    private final Set<Path> held = ConcurrentHashMap.newKeySet();
+
     /** A failed one stays until a caller has seen it. */
     private final Map<Path, CompletableFuture<Done>> making = new ConcurrentHashMap<>();
 
-    FindingLists(Path folder, Limits sealing, Recounts recounts) {
+    FindingLists(Path folder, Limits sealing, Recounts recounts, Duration standstill) {
+        maker = new RecountThread(new LowPriorityThreads("findings-recount", NICE), MAX_WAITING_LISTS, standstill);
+        reader = new RecountThread(new LowPriorityThreads("findings-read", NICE), MAX_WAITING_PAGES, standstill);
         this.folder = folder;
         this.limits =
                 new Limits(1, sealing.memoryBytes() / 4, sealing.spillBytes() / 4).withReserve(sealing.reserveBytes());
@@ -80,25 +84,31 @@ public final class FindingLists {
         Path list = list(shard, finished.period());
         if (!kept.containsKey(list) && finished.moveFindings(list)) {
             kept.put(list, new Findings(list).sizeBytes());
+            held.add(list);
             while (kept.size() > MAX_KEPT || (kept.size() > 1 && keptBytes() > MAX_KEPT_BYTES)) {
-                Scratch.delete(kept.pollFirstEntry().getKey());
+                forget(kept.firstEntry().getKey());
             }
         }
         return kept.containsKey(list);
     }
 
-    synchronized boolean holds(ShardId shard, int period) {
-        return kept.containsKey(list(shard, period));
+    /** Whether the node that gave this refusal is getting somewhere with the list. */
+    public static boolean isBeingMade(Refusal refusal) {
+        return BEING_MADE.equals(refusal.getMessage());
+    }
+
+    boolean holds(ShardId shard, int period) {
+        return held.contains(list(shard, period));
     }
 
     CompletableFuture<Page> read(Read request) {
-        return submit(reader, () -> page(request));
+        return reader.submit(() -> page(request));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The next stage unwraps the nested future.
     CompletableFuture<Page> makeAndRead(Read request) {
         Path list = list(request.shard(), request.period());
-        CompletableFuture<Done> made = making.computeIfAbsent(list, _ -> submit(maker, () -> make(request)));
+        CompletableFuture<Done> made = making.computeIfAbsent(list, _ -> maker.submit(() -> make(request)));
         return made.copy()
                 .orTimeout(ANSWER_WITHIN_MS, TimeUnit.MILLISECONDS)
                 .handle((_, failure) -> {
@@ -106,10 +116,11 @@ public final class FindingLists {
                         return read(request);
                     }
                     if (!made.isCompletedExceptionally()) {
+                        maker.requireMoving();
                         throw notReady();
                     }
                     making.remove(list, made);
-                    throw new Refusal(
+                    throw made.exceptionNow() instanceof Refusal refusal ? refusal : new Refusal(
                             Refusal.Code.UNAVAILABLE,
                             String.valueOf(made.exceptionNow().getMessage()));
                 })
@@ -117,8 +128,8 @@ public final class FindingLists {
     }
 
     void close() {
-        maker.shutdownNow();
-        reader.shutdownNow();
+        maker.close();
+        reader.close();
     }
 
     private Done make(Read request) {
@@ -148,6 +159,7 @@ public final class FindingLists {
 
     private synchronized void forget(Path list) {
         kept.remove(list);
+        held.remove(list);
         Scratch.delete(list);
     }
 
@@ -160,19 +172,6 @@ public final class FindingLists {
     }
 
     private static Refusal notReady() {
-        return new Refusal(Refusal.Code.UNAVAILABLE, "the period is being recounted for this list; ask again soon");
-    }
-
-    private static <T> CompletableFuture<T> submit(ExecutorService thread, Supplier<T> work) {
-        try {
-            return CompletableFuture.supplyAsync(work, thread);
-        } catch (RejectedExecutionException _) {
-            throw new Refusal(Refusal.Code.OVERLOADED, "too many lists are being read; ask again soon");
-        }
-    }
-
-    private static ExecutorService oneThread(String name, int maxWaiting) {
-        return new ThreadPoolExecutor(
-                1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(maxWaiting), new LowPriorityThreads(name, 10));
+        return new Refusal(Refusal.Code.UNAVAILABLE, BEING_MADE);
     }
 }

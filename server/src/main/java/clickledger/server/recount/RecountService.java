@@ -1,11 +1,9 @@
 package clickledger.server.recount;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
-import clickledger.cluster.machine.LowPriorityThreads;
 import clickledger.cluster.net.Transport;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.mending.Judged;
@@ -26,13 +24,11 @@ import clickledger.core.sealing.Recounting.Windows;
 import clickledger.recount.Limits;
 import clickledger.recount.Scratch;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +45,7 @@ public final class RecountService implements AutoCloseable {
     private static final long ANSWER_WITHIN_MS = 2000;
     private static final long KEEP_RESULT_MS = 60_000;
     private static final long KEEP_FAILURE_MS = 5000;
+    private static final Duration STANDSTILL = Duration.ofSeconds(15);
     private static final int MAX_QUEUED_TASKS = 1024;
     private static final int MAX_DEFAULT_THREADS = 8;
 
@@ -57,8 +54,7 @@ public final class RecountService implements AutoCloseable {
     private final Limits limits;
     private final Path scratch;
     private final FindingLists findings;
-    private final ExecutorService worker = new ThreadPoolExecutor(
-            1, 1, 0, SECONDS, new ArrayBlockingQueue<>(MAX_QUEUED_TASKS), new LowPriorityThreads("recount", 10));
+    private final RecountThread worker;
 
     /** Running, or just finished. Guarded by this. */
     private final Map<Recount, Job> jobs = new HashMap<>();
@@ -68,11 +64,17 @@ public final class RecountService implements AutoCloseable {
 
     /** Deletes what an earlier run left in the scratch folder. */
     public RecountService(ClusterSpec spec, LocalArchives archives, Limits limits, Path scratch) {
+        this(spec, archives, limits, scratch, STANDSTILL);
+    }
+
+    RecountService(ClusterSpec spec, LocalArchives archives, Limits limits, Path scratch, Duration standstill) {
+        // No nice value: it can't be taken back, and would starve the seal on a busy machine. GivingWay knows the name.
+        worker = new RecountThread(Thread.ofPlatform().name("recount").daemon().factory(), MAX_QUEUED_TASKS, standstill);
         this.spec = spec;
         this.archives = archives;
         this.limits = limits;
         this.scratch = scratch;
-        this.findings = new FindingLists(scratch.resolve(FINDINGS), limits, this::newRecount);
+        this.findings = new FindingLists(scratch.resolve(FINDINGS), limits, this::newRecount, standstill);
         Scratch.delete(scratch.resolve(FINDINGS));
         Scratch.deleteLeftovers(scratch);
     }
@@ -109,7 +111,13 @@ public final class RecountService implements AutoCloseable {
         return job(request)
                 .thenCompose(job -> job.result()
                         .thenApply(Progress::new)
-                        .completeOnTimeout(new Progress(null), ANSWER_WITHIN_MS, MILLISECONDS));
+                        .completeOnTimeout(new Progress(null), ANSWER_WITHIN_MS, MILLISECONDS))
+                .thenApply(progress -> {
+                    if (progress.result() == null) {
+                        worker.requireMoving();
+                    }
+                    return progress;
+                });
     }
 
     public CompletableFuture<Recounting.Buckets> buckets(RecountBuckets request) {
@@ -133,7 +141,7 @@ public final class RecountService implements AutoCloseable {
     /** A statement that is running ends by itself, and its files are deleted at the next start. */
     @Override
     public void close() {
-        worker.shutdownNow();
+        worker.close();
         findings.close();
     }
 
@@ -189,8 +197,7 @@ public final class RecountService implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> run(ShardId shard, int period, Function<ShardRecount, T> work) {
-        return CompletableFuture.supplyAsync(
-                () -> {
+        return worker.submit(() -> {
                     try {
                         return work.apply(recountOf(shard, period));
                     } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
@@ -198,8 +205,7 @@ public final class RecountService implements AutoCloseable {
                         discard(shard);
                         throw new Refusal(Refusal.Code.UNAVAILABLE, String.valueOf(failure.getMessage()));
                     }
-                },
-                worker);
+                });
     }
 
     private ShardRecount recountOf(ShardId shard, int period) {

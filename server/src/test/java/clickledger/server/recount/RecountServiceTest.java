@@ -3,6 +3,7 @@ package clickledger.server.recount;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.core.clicks.archive.ArchiveManifest;
@@ -43,6 +44,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.io.UncheckedIOException;
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -228,6 +235,76 @@ class RecountServiceTest {
         await().atMost(Duration.ofMinutes(1))
                 .ignoreExceptions()
                 .until(() -> service.findings(old).join().conflicts().size() == 1);
+    }
+
+    @Test
+    void aRecountThatStandsStillIsRefusedAndGoesOnWhenTheDiskDoes() {
+        beImpatient();
+        archive("a", 1, START_MS);
+        CompletableFuture<Done> diskReturns = new CompletableFuture<>();
+        onOpen = _ -> diskReturns.join();
+        try {
+            awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD)));
+            awaitStandstill(() -> service.findings(new FindingLists.Read(SHARD, PERIOD, true, 0, 10)));
+        } finally {
+            diskReturns.complete(Done.DONE);
+        }
+
+        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> result().partitions().size() == 1);
+    }
+
+    @Test
+    void aSlowRecountIsLeftToFinish() {
+        AtomicBoolean isReading = new AtomicBoolean(true);
+        try (RecountThread thread = new RecountThread(Thread::new, 1, Duration.ofSeconds(5))) {
+            CompletableFuture<Done> done = thread.submit(() -> {
+                while (isReading.get() && !Thread.interrupted()) {
+                    LockSupport.parkNanos(50_000_000);
+                }
+                return Done.DONE;
+            });
+
+            await().during(Duration.ofSeconds(7)).atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThatCode(thread::requireMoving).doesNotThrowAnyException());
+            isReading.set(false);
+            done.join();
+        }
+    }
+
+    /** A nice value can't be taken back, so on a busy machine the seal would get a tenth of its share. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theSealsRecountIsNoNicerThanTheNode() {
+        archive("a", 1, START_MS);
+        Set<String> niceValues = ConcurrentHashMap.newKeySet();
+        onOpen = _ -> niceValues.add(niceValue());
+
+        result();
+
+        assertThat(niceValues).containsExactly(niceValue());
+    }
+
+    private static String niceValue() {
+        try {
+            String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+            return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void awaitStandstill(Supplier<CompletableFuture<?>> ask) {
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThatThrownBy(() -> ask.get().join()).hasMessageContaining("has stood still"));
+    }
+
+    private void beImpatient() {
+        service.close();
+        service = new RecountService(
+                spec(START_MS - DAY_MS, 0),
+                new Archives(),
+                new Limits(1, 1 << 28, 1 << 28),
+                store.directory().resolveSibling("scratch"),
+                Duration.ofSeconds(1));
     }
 
     static ClusterSpec spec(long createdAtMs, long graceMs) {

@@ -73,7 +73,7 @@ public final class PackedRunStore implements RunStore {
                     : refuse("writing " + name + " changed a byte");
         }
         PackedRun merged = withRightRollUps(write(files, name, runs, rollUps), sums -> write(files, name, runs, sums));
-        // No recount looks at a sealed period again. The replica restarts from the runs that it has, and merges anew.
+        // No recount looks at a sealed period again.
         if (merged.fingerprint() != runs.stream().mapToLong(Run::fingerprint).sum()) {
             return refuse("merging into " + name + " changed an entry");
         }
@@ -91,7 +91,7 @@ public final class PackedRunStore implements RunStore {
     }
 
     private Run refuse(String problem) {
-        mends.mended(Derived.LEDGER_RUN, problem + ", so the replica starts again");
+        mends.mended(Derived.LEDGER_RUN, problem + ", so it is thrown away");
         throw new IllegalStateException(problem);
     }
 

@@ -66,6 +66,48 @@ class WrongOutputTest {
         assertThat(invoice().lines()).hasSize(ADS);
     }
 
+    @Test
+    void anExceptionInAStatementHoldsOnlyTheClose() {
+        plantInStatements(_ -> {
+            throw new ArithmeticException("long overflow");
+        });
+        faultsLeft = 1;
+        sendClicks(shard.spec().calendar().cutMs(DAY));
+        shard.replica().handle(new Sealing.ClosePeriod(DAY, 0));
+        shard.loop().run(10_000);
+
+        assertThatThrownBy(() -> shard.call(new Sealing.ClosePeriod(DAY, 0))).hasMessageContaining("long overflow");
+        sendClicks(shard.spec().calendar().cutMs(DAY) + 1);
+        assertThat(dashboardClicks()).isEqualTo(2 * ADS);
+
+        faultsLeft = 0;
+        shard.loop().run(60_000);
+        assertThat(invoice().lines()).hasSize(ADS);
+    }
+
+    @Test
+    void aMergeOfFilesThatFailsIsDoneAgainWhileTheShardServes() {
+        shard.stores = (files, mends) -> withResults(RunStore.class, new PackedRunStore(files, mends), result -> {
+            if (result instanceof Run run && run.summary().publishes() >= 4 && faultsLeft > 0) {
+                faultsLeft--;
+                throw new IllegalStateException("merging changed an entry");
+            }
+            return result;
+        });
+        shard.restart();
+        faultsLeft = 3;
+
+        for (int publish = 1; publish <= 5; publish++) {
+            sendClicks(NOON_MS + publish);
+            assertThat(dashboardClicks()).isEqualTo((long) publish * ADS);
+        }
+        shard.loop().run(60_000);
+
+        assertThat(faultsLeft).isZero();
+        assertThat(dashboardClicks()).isEqualTo(5L * ADS);
+        assertThat(shard.files().list()).contains("publishes-1-4.run");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"total", "number", "carried"})
     void anAccountThatIsWrongOnceIsWrittenAgain(String field) {

@@ -87,10 +87,6 @@ final class Invoicer {
             writeAdvertiser(advertiserId);
         }
         carryThrough(Long.MAX_VALUE);
-        if (total.entries != chain.entries()) {
-            throw new IllegalStateException(BillingCalendar.name(chain.period()) + " has " + total.entries
-                    + " stored entries, but " + chain.entries() + " in its chain");
-        }
         return new ClosedPeriod(
                 chain.period(),
                 chain.head(),

@@ -6,21 +6,29 @@ import clickledger.core.ledger.read.View;
 import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.ledger.store.RunSummary;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds a replica's runs: it writes the newest to disk, merges files, and deletes those that nothing needs.
  */
 final class RunSet {
+    private static final Logger LOG = LoggerFactory.getLogger(RunSet.class);
     private static final MergeTiers<Filed> TIERS = new MergeTiers<>(Filed::firstFlush, Filed::flushes);
+    private static final long FIRST_PAUSE_MS = 1000;
+    private static final long LONGEST_PAUSE_MS = 600_000;
 
     private final ReplicaContext context;
     private final RunStore store;
@@ -123,7 +131,7 @@ final class RunSet {
     void startMerges() {
         for (List<Filed> group : TIERS.groups(filed)) {
             if (isWithinLimits(group) && !merging.contains(group.getFirst())) {
-                context.loop().orStop(merge(group));
+                context.loop().orStop(merge(group, FIRST_PAUSE_MS));
             }
         }
     }
@@ -139,19 +147,34 @@ final class RunSet {
                         <= limits.runPublishes();
     }
 
-    private CompletableFuture<?> merge(List<Filed> group) {
-        Filed first = group.getFirst();
-        List<Run> runs = group.stream().map(Filed::run).toList();
-        merging.add(first);
-        return write(runs).thenAccept(run -> {
-            merging.remove(first);
-            int at = filed.indexOf(first);
-            filed.subList(at, at + group.size()).clear();
-            filed.add(at, new Filed(run, first.firstFlush(), first.flushes() * group.size()));
-            runs.forEach(input -> replaced.add(input.file()));
-            show(view().watermarkMs());
-            startMerges();
+    /** A merge that comes out wrong leaves its inputs in use. A restart would only merge the same files again. */
+    private CompletableFuture<?> merge(List<Filed> group, long pauseMs) {
+        merging.add(group.getFirst());
+        return write(group.stream().map(Filed::run).toList()).handle((run, failure) -> {
+            if (failure == null) {
+                replace(group, run);
+            } else if (Refusal.unwrap(failure) instanceof IllegalStateException wrong) {
+                LOG.warn("{} merges again later, since {}", context.shard(), wrong.getMessage());
+                context.loop().schedule(pauseMs, () -> {
+                    merging.remove(group.getFirst());
+                    context.loop().orStop(merge(group, Math.min(2 * pauseMs, LONGEST_PAUSE_MS)));
+                });
+            } else {
+                throw new CompletionException(Refusal.unwrap(failure));
+            }
+            return Done.DONE;
         });
+    }
+
+    private void replace(List<Filed> group, Run merged) {
+        Filed first = group.getFirst();
+        merging.remove(first);
+        int at = filed.indexOf(first);
+        filed.subList(at, at + group.size()).clear();
+        filed.add(at, new Filed(merged, first.firstFlush(), first.flushes() * group.size()));
+        group.forEach(input -> replaced.add(input.run().file()));
+        show(view().watermarkMs());
+        startMerges();
     }
 
     private CompletableFuture<Run> write(List<Run> runs) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -52,7 +53,8 @@ final class Statements {
 
     record Written(ClosedPeriod totals, Statement statement) {}
 
-    private record Attempt(Written written, Optional<String> fault) {}
+    /** It has either. */
+    private record Attempt(@Nullable Written written, Optional<String> fault) {}
 
     private record Closed(Chain chain, CompletableFuture<Written> written) {}
 
@@ -129,7 +131,7 @@ final class Statements {
                                     + context.shard() + " is being written again, since " + why)
                             .orElse(null);
                     if (fault == null) {
-                        return CompletableFuture.completedFuture(attempt.written());
+                        return CompletableFuture.completedFuture(Objects.requireNonNull(attempt.written()));
                     }
                     context.mended(Derived.STATEMENT, fault);
                     CompletableFuture<Done> paused = new CompletableFuture<>();
@@ -144,11 +146,21 @@ final class Statements {
         List<Run> runs = view.runs(run -> run.mayBill(chain.period()));
         try (Statement.Writer writer = store.writeStatement(chain.period())) {
             ClosedPeriod totals = new Invoicer(calendar, chain, runs, maxHeldLines, accountsOf(before), writer).write();
+            if (totals.entries() != chain.entries()) {
+                return faulty("the period has " + totals.entries() + " stored entries, but " + chain.entries() + " in its chain");
+            }
             Statement statement = writer.finish();
             return new Attempt(
                     new Written(totals, statement),
                     StatementCheck.faultOf(statement, totals, calendar, runs, accountsOf(before)));
+        } catch (ArithmeticException | IllegalArgumentException | IllegalStateException | IndexOutOfBoundsException bug) {
+            // The close is in the log, so a restart would meet this again, on every replica. A disk's failure does stop this one.
+            return faulty("writing it failed with " + bug);
         }
+    }
+
+    private static Attempt faulty(String why) {
+        return new Attempt(null, Optional.of(why));
     }
 
     private static Iterator<Statement.Account> accountsOf(@Nullable Written written) {

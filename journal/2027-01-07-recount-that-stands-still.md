@@ -1,0 +1,20 @@
+# A recount on a hung disk was awaited for ever
+
+**Found by** the independent checks of the clients' histories and of the disks, both made by a model.
+
+**How it showed.** A node's disk hung during its recount. The period said "running on node 2" for as long as that process lived.
+
+**Cause.** The node answered "still running" whether or not its recount moved, and the control shard took each answer for a success.
+
+**Fix.** The node watches its own recount, and refuses requests while that has stood still for 15 s. The control shard already turns to another node after 5 s of refusals, so no
+message changed. The work is not given up, and a false alarm only starts a second recount elsewhere.
+
+What counts as moving took a trial. The thread's CPU time is exact for Java, since even one slow read costs some. But while one of DuckDB's threads hangs, the calling thread spins at 100%. Within
+a statement the measure is therefore DuckDB's count of processed rows. Asking for it may block with the statement, so the watcher has its own thread, and a watcher that hangs reports no movement.
+
+The same kind, found by reading: a node could finish its recount and then never give its carried files. It is now left after 30 s, which doubles for each next node. And `FindingLists.holds` took
+a lock that is held while files move, on a network thread.
+
+**Cost.** A hung recount moves after about 20 s. A single statement that processes no rows for 15 s, such as a very long recursive one, gets a needless second recount.
+
+**Tests.** `RecountServiceTest` (standing still, and slow but moving), `HeadwayTest`, `SealGuardsTest.aNodeThatNeverGivesItsCarriedFilesIsLeft`.

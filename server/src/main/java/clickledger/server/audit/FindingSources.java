@@ -1,0 +1,48 @@
+package clickledger.server.audit;
+
+import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Shards;
+import clickledger.server.recount.FindingLists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Finds, for one request, a replica of each shard that has its list of findings or is making it. */
+final class FindingSources {
+    private static final long TIMEOUT_MS = 5_000;
+
+    private final Shards shards;
+
+    /** They are asked last, so a silent node costs one wait and not one for each shard. */
+    private final Set<Integer> failed = ConcurrentHashMap.newKeySet();
+
+    FindingSources(Shards shards) {
+        this.shards = shards;
+    }
+
+    CompletableFuture<FindingLists.Page> read(FindingLists.Read read) {
+        List<Integer> nodes = new ArrayList<>(shards.servingNodes(read.shard()));
+        if (nodes.isEmpty()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "no replica of " + read.shard() + " serves");
+        }
+        // Sealing tries them in this order too, so the first that can answer most likely has the list.
+        Collections.sort(nodes);
+        Collections.rotate(nodes, -read.shard().index());
+        nodes.sort(Comparator.comparing(failed::contains));
+        return read(read, nodes);
+    }
+
+    private CompletableFuture<FindingLists.Page> read(FindingLists.Read read, List<Integer> nodes) {
+        return shards.callNode(nodes.getFirst(), read, TIMEOUT_MS).exceptionallyCompose(failure -> {
+            if (nodes.size() == 1 || FindingLists.isBeingMade(Refusal.of(failure))) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            failed.add(nodes.getFirst());
+            return read(read, nodes.subList(1, nodes.size()));
+        });
+    }
+}

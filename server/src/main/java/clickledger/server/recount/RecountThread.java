@@ -1,0 +1,91 @@
+package clickledger.server.recount;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import clickledger.core.replica.Refusal;
+import clickledger.recount.Headway;
+import java.time.Duration;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs recounts one after another, and knows when they stand still, as on a disk that hangs. Callers are then refused, so that they
+ * turn to another replica. The work is never given up, so a pause that passes loses nothing.
+ */
+final class RecountThread implements AutoCloseable {
+    private static final int LOOKS_A_PATIENCE = 20;
+
+    private final Duration patience;
+    private final ExecutorService worker;
+
+    /** A look may block with the worker, so it has a thread of its own. */
+    private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("headway").daemon().factory());
+
+    /** Null while the worker is idle. */
+    private volatile @Nullable Headway headway;
+
+    private volatile long movedNanos;
+    private @Nullable Object lastMark;
+
+    RecountThread(ThreadFactory threads, int maxWaiting, Duration patience) {
+        this.patience = patience;
+        worker = new ThreadPoolExecutor(1, 1, 0, NANOSECONDS, new ArrayBlockingQueue<>(maxWaiting), threads);
+        long pauseNanos = patience.toNanos() / LOOKS_A_PATIENCE;
+        var _ = watcher.scheduleWithFixedDelay(this::look, pauseNanos, pauseNanos, NANOSECONDS);
+    }
+
+    /** Refuses if the task under way has stood still for longer than the patience. */
+    void requireMoving() {
+        if (headway != null) {
+            Duration stood = Duration.ofNanos(System.nanoTime() - movedNanos);
+            if (stood.compareTo(patience) > 0) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "its recount has stood still for " + stood.toSeconds() + " s");
+            }
+        }
+    }
+
+    <T> CompletableFuture<T> submit(Supplier<T> work) {
+        try {
+            requireMoving();
+            return CompletableFuture.supplyAsync(() -> watched(work), worker);
+        } catch (Refusal standing) {
+            return CompletableFuture.failedFuture(standing);
+        } catch (RejectedExecutionException _) {
+            return CompletableFuture.failedFuture(new Refusal(Refusal.Code.OVERLOADED, "too many recounts are waiting; ask again soon"));
+        }
+    }
+
+    @Override
+    public void close() {
+        worker.shutdownNow();
+        watcher.shutdownNow();
+    }
+
+    private <T> T watched(Supplier<T> work) {
+        movedNanos = System.nanoTime();
+        headway = Headway.watchThisThread();
+        try {
+            return work.get();
+        } finally {
+            headway = null;
+        }
+    }
+
+    private void look() {
+        Headway busy = headway;
+        Object mark = busy == null ? null : busy.mark();
+        if (mark != null && !mark.equals(lastMark)) {
+            movedNanos = System.nanoTime();
+        }
+        lastMark = mark;
+    }
+}
