@@ -51,8 +51,8 @@ public final class Database implements AutoCloseable {
     private static final Pattern NAME = Pattern.compile("\\$\\{(\\w+)}|'[^']*+'|\"[^\"]*+\"|--.*+");
 
     /** DuckDB's own words. Those for the cause of a failed write are the system's, in its language. */
-    private static final Pattern NO_ROOM = Pattern.compile(
-            "Out of Memory Error|Could not (write|fsync|truncate) file|Failed to create directory");
+    private static final Pattern NO_ROOM =
+            Pattern.compile("Out of Memory Error|Could not (write|fsync|truncate) file|Failed to create directory");
 
     private final DuckDBConnection connection;
     private final Map<String, String> values = new HashMap<>();
@@ -233,8 +233,10 @@ public final class Database implements AutoCloseable {
 
     private String expand(String sql) {
         return NAME.matcher(sql)
-                .replaceAll(name ->
-                        Matcher.quoteReplacement(name.group(1) == null ? name.group() : Objects.requireNonNull(values.get(name.group(1)), name.group())));
+                .replaceAll(name -> Matcher.quoteReplacement(
+                        name.group(1) == null
+                                ? name.group()
+                                : Objects.requireNonNull(values.get(name.group(1)), name.group())));
     }
 
     static IllegalStateException failure(SQLException cause) {

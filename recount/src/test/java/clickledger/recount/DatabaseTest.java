@@ -10,12 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DatabaseTest {
@@ -66,7 +66,8 @@ class DatabaseTest {
     @Test
     void whatLooksLikeANameWithinQuotesIsText() {
         database.set("n", 7L);
-        assertThat(database.number("-- it's ${unset}\nSELECT ${n} + length('a''${n}') + length('${HOSTNAME}') AS \"${x}\""))
+        assertThat(database.number(
+                        "-- it's ${unset}\nSELECT ${n} + length('a''${n}') + length('${HOSTNAME}') AS \"${x}\""))
                 .isEqualTo(7 + 6 + 11);
     }
 
@@ -80,8 +81,11 @@ class DatabaseTest {
     @EnabledOnOs(OS.LINUX)
     void aFullDiskIsKnownInAnyLanguage(@TempDir Path folder) throws IOException {
         Path file = Files.createSymbolicLink(folder.resolve("full"), Path.of("/dev/full"));
-        Throwable full = catchThrowable(() -> database.execute("COPY (FROM range(100000)) TO " + Database.literal(file) + " (FORMAT parquet, USE_TMP_FILE false)"));
-        String german = full.getCause().getMessage().replace("No space left on device", "Auf dem Ger\u00e4t ist kein Speicherplatz mehr");
+        Throwable full = catchThrowable(() -> database.execute(
+                "COPY (FROM range(100000)) TO " + Database.literal(file) + " (FORMAT parquet, USE_TMP_FILE false)"));
+        String german = full.getCause()
+                .getMessage()
+                .replace("No space left on device", "Auf dem Ger\u00e4t ist kein Speicherplatz mehr");
 
         assertThat(List.of(full, Database.failure(new SQLException(german))))
                 .hasOnlyElementsOfType(Database.OutOfRoomException.class);

@@ -8,19 +8,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.cluster.group.RaftMember;
 import clickledger.core.backup.Gap;
 import clickledger.core.backup.GapKeeper;
-import clickledger.cluster.group.RaftMember;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.clicks.archive.CarriedFiles;
 import clickledger.core.io.FileRef;
-import clickledger.core.ledger.WindowKey;
-import clickledger.core.replica.Done;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ControlContext;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -249,7 +249,9 @@ class SealGuardsTest {
                 Object answer = super.answer(node, request);
                 return answer instanceof Recounting.Progress(Recounting.Result sound)
                         ? result(
-                                List.of(sound.partitions().getFirst(), new Sealing.PartitionSum(1 + node, Amounts.ZERO, 0)),
+                                List.of(
+                                        sound.partitions().getFirst(),
+                                        new Sealing.PartitionSum(1 + node, Amounts.ZERO, 0)),
                                 sound.archive())
                         : answer;
             }
@@ -263,7 +265,8 @@ class SealGuardsTest {
     void aRoundOfAdjustmentsFitsOneLogEntryWithTheMostShards() {
         Amounts most = new Amounts(Long.MAX_VALUE, Long.MAX_VALUE, BigInteger.TEN.pow(30));
         List<Sealing.WindowSum> windows = LongStream.range(0, 25_000)
-                .mapToObj(ad -> new Sealing.WindowSum(new WindowKey(Long.MAX_VALUE, Long.MAX_VALUE - 25_000 + ad, 1), most))
+                .mapToObj(ad ->
+                        new Sealing.WindowSum(new WindowKey(Long.MAX_VALUE, Long.MAX_VALUE - 25_000 + ad, 1), most))
                 .toList();
         List<Sealing.Adjust> rounds = new ArrayList<>();
         ScriptedCluster wide = new ScriptedCluster(specOf(512, 1)) {
@@ -273,7 +276,9 @@ class SealGuardsTest {
                     rounds.add(adjust);
                     away.add(ShardId.Kind.LEDGER);
                 }
-                return request instanceof Sealing.SumWindows ? new Sealing.WindowSums(0, windows) : super.answer(node, request);
+                return request instanceof Sealing.SumWindows
+                        ? new Sealing.WindowSums(0, windows)
+                        : super.answer(node, request);
             }
         };
 
@@ -296,7 +301,17 @@ class SealGuardsTest {
 
     private static ClusterSpec specOf(int clickShards, int ledgerShards) {
         return new ClusterSpec(
-                "test", SPEC.createdAtMs(), true, SPEC.calendar(), "USD", 2, clickShards, ledgerShards, ClusterSpec.Salting.HOT, 0, 1000);
+                "test",
+                SPEC.createdAtMs(),
+                true,
+                SPEC.calendar(),
+                "USD",
+                2,
+                clickShards,
+                ledgerShards,
+                ClusterSpec.Salting.HOT,
+                0,
+                1000);
     }
 
     @Test

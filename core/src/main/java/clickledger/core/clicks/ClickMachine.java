@@ -50,6 +50,7 @@ final class ClickMachine implements ShardState {
     private final Batches sums;
     private final Tally tally;
     private final Changes changes;
+    private final VerdictStore verdictStore;
     private final Verdicts verdicts;
     private final AttemptStatuses statuses = new AttemptStatuses();
 
@@ -83,6 +84,7 @@ final class ClickMachine implements ShardState {
         sums = new Batches(spec, heavyHitters, onBatch);
         tally = new Tally(state.counters());
         changes = new Changes(spec.calendar(), sums, tally, state.stampMs());
+        this.verdictStore = verdictStore;
         verdicts = new Verdicts(verdictStore, changes);
         batches = state.batches();
         position = ids.nextPosition();
@@ -116,6 +118,10 @@ final class ClickMachine implements ShardState {
         }
         boundaries = writes.boundaries();
         sums.sumAs020(boundaries.inferred());
+        if (boundaries.inferred()) {
+            // A replica that had saved this entry under 0.2.0 has the same histories in other bytes.
+            verdictStore.leaveUncompared();
+        }
         tally.add(writes.summed());
         entryPosition = position;
         batchesEnded = 0;

@@ -37,7 +37,8 @@ record LedgerPairs(ReplicaContext context) {
                         .callReplica(node, ledger, request, timeoutMs)
                         .handle((answer, failure) -> {
                             if (failure != null) {
-                                return failures.add("node " + node + ": " + Refusal.of(failure).getMessage());
+                                return failures.add("node " + node + ": "
+                                        + Refusal.of(failure).getMessage());
                             }
                             answers.put(node, answer);
                             return Collections.frequency(answers.values(), answer) >= needed
@@ -49,7 +50,8 @@ record LedgerPairs(ReplicaContext context) {
             if (answers.size() < needed) {
                 problem = " lacks a second replica to confirm its " + what + "; " + String.join("; ", failures);
             } else if (new HashSet<>(answers.values()).size() == answers.size() && needed > 1) {
-                problem = " has other " + what + " on node " + answers.firstKey() + " than on node " + answers.lastKey();
+                problem =
+                        " has other " + what + " on node " + answers.firstKey() + " than on node " + answers.lastKey();
             } else {
                 problem = " has other " + what + " on two replicas than on its leader";
             }

@@ -136,11 +136,11 @@ final class Sealer {
         return each(
                 ledgers,
                 ledger -> pairs.ask(
-                                ledger,
-                                new HashPeriod(period, firstNumbers.get(ledger.index())),
-                                hashed -> hashed.closed().equals(closes.get(ledger.index())),
-                                "invoices",
-                                LEDGER_TIMEOUT_MS));
+                        ledger,
+                        new HashPeriod(period, firstNumbers.get(ledger.index())),
+                        hashed -> hashed.closed().equals(closes.get(ledger.index())),
+                        "invoices",
+                        LEDGER_TIMEOUT_MS));
     }
 
     private CompletableFuture<ClosedPeriod> close(ShardId ledger, PartitionSums compared) {

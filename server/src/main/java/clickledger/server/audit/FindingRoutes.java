@@ -109,7 +109,10 @@ public final class FindingRoutes {
         return seals.of(listing.period()).thenCompose(seal -> {
             Reconciliation counts = seal.recount();
             boolean none = (listing.ofConflicts() ? counts.conflicts() : counts.unmatchedVerdicts()) == 0;
-            return fill(new FindingSources(node.shards()), listing, none ? new LogCursor(node.spec().clickShards(), 0) : from);
+            return fill(
+                    new FindingSources(node.shards()),
+                    listing,
+                    none ? new LogCursor(node.spec().clickShards(), 0) : from);
         });
     }
 

@@ -13,11 +13,11 @@ import clickledger.recount.Scratch;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -120,9 +120,11 @@ public final class FindingLists {
                         throw notReady();
                     }
                     making.remove(list, made);
-                    throw made.exceptionNow() instanceof Refusal refusal ? refusal : new Refusal(
-                            Refusal.Code.UNAVAILABLE,
-                            String.valueOf(made.exceptionNow().getMessage()));
+                    throw made.exceptionNow() instanceof Refusal refusal
+                            ? refusal
+                            : new Refusal(
+                                    Refusal.Code.UNAVAILABLE,
+                                    String.valueOf(made.exceptionNow().getMessage()));
                 })
                 .thenCompose(page -> page);
     }

@@ -69,7 +69,8 @@ public final class RecountService implements AutoCloseable {
 
     RecountService(ClusterSpec spec, LocalArchives archives, Limits limits, Path scratch, Duration standstill) {
         // No nice value: it can't be taken back, and would starve the seal on a busy machine. GivingWay knows the name.
-        worker = new RecountThread(Thread.ofPlatform().name("recount").daemon().factory(), MAX_QUEUED_TASKS, standstill);
+        worker =
+                new RecountThread(Thread.ofPlatform().name("recount").daemon().factory(), MAX_QUEUED_TASKS, standstill);
         this.spec = spec;
         this.archives = archives;
         this.limits = limits;
@@ -198,14 +199,14 @@ public final class RecountService implements AutoCloseable {
 
     private <T> CompletableFuture<T> run(ShardId shard, int period, Function<ShardRecount, T> work) {
         return worker.submit(() -> {
-                    try {
-                        return work.apply(recountOf(shard, period));
-                    } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
-                        LOG.warn("The recount of {} for {} failed", shard, BillingCalendar.name(period), failure);
-                        discard(shard);
-                        throw new Refusal(Refusal.Code.UNAVAILABLE, String.valueOf(failure.getMessage()));
-                    }
-                });
+            try {
+                return work.apply(recountOf(shard, period));
+            } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
+                LOG.warn("The recount of {} for {} failed", shard, BillingCalendar.name(period), failure);
+                discard(shard);
+                throw new Refusal(Refusal.Code.UNAVAILABLE, String.valueOf(failure.getMessage()));
+            }
+        });
     }
 
     private ShardRecount recountOf(ShardId shard, int period) {

@@ -48,7 +48,8 @@ final class RecountThread implements AutoCloseable {
         if (headway != null) {
             Duration stood = Duration.ofNanos(System.nanoTime() - movedNanos);
             if (stood.compareTo(patience) > 0) {
-                throw new Refusal(Refusal.Code.UNAVAILABLE, "its recount has stood still for " + stood.toSeconds() + " s");
+                throw new Refusal(
+                        Refusal.Code.UNAVAILABLE, "its recount has stood still for " + stood.toSeconds() + " s");
             }
         }
     }
@@ -60,7 +61,8 @@ final class RecountThread implements AutoCloseable {
         } catch (Refusal standing) {
             return CompletableFuture.failedFuture(standing);
         } catch (RejectedExecutionException _) {
-            return CompletableFuture.failedFuture(new Refusal(Refusal.Code.OVERLOADED, "too many recounts are waiting; ask again soon"));
+            return CompletableFuture.failedFuture(
+                    new Refusal(Refusal.Code.OVERLOADED, "too many recounts are waiting; ask again soon"));
         }
     }
 

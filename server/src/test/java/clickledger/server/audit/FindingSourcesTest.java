@@ -49,7 +49,8 @@ class FindingSourcesTest {
     }
 
     private FindingLists.Page read(int shard) {
-        return sources.read(new FindingLists.Read(ShardId.click(shard), 21_000, true, 0, 10)).join();
+        return sources.read(new FindingLists.Read(ShardId.click(shard), 21_000, true, 0, 10))
+                .join();
     }
 
     private final class Nodes implements Shards {

@@ -2,8 +2,8 @@ package clickledger.server.recount;
 
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.core.clicks.archive.ArchiveManifest;
@@ -32,6 +32,7 @@ import clickledger.recount.Limits;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,18 +44,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.io.UncheckedIOException;
-import java.util.function.Supplier;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class RecountServiceTest {
@@ -250,7 +250,9 @@ class RecountServiceTest {
             diskReturns.complete(Done.DONE);
         }
 
-        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> result().partitions().size() == 1);
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> result().partitions().size() == 1);
     }
 
     @Test
@@ -264,7 +266,9 @@ class RecountServiceTest {
                 return Done.DONE;
             });
 
-            await().during(Duration.ofSeconds(7)).atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThatCode(thread::requireMoving).doesNotThrowAnyException());
+            await().during(Duration.ofSeconds(7))
+                    .atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThatCode(thread::requireMoving).doesNotThrowAnyException());
             isReading.set(false);
             done.join();
         }
@@ -294,7 +298,8 @@ class RecountServiceTest {
 
     private static void awaitStandstill(Supplier<CompletableFuture<?>> ask) {
         await().atMost(Duration.ofMinutes(1))
-                .untilAsserted(() -> assertThatThrownBy(() -> ask.get().join()).hasMessageContaining("has stood still"));
+                .untilAsserted(
+                        () -> assertThatThrownBy(() -> ask.get().join()).hasMessageContaining("has stood still"));
     }
 
     private void beImpatient() {

@@ -32,6 +32,7 @@ final class Generation {
     private long oldestMs;
     private long newestMs;
     private long bytes;
+    private volatile boolean isCompared = true;
 
     Generation(long number, Hasher64 hasher) {
         this.number = number;
@@ -41,6 +42,14 @@ final class Generation {
 
     long number() {
         return number;
+    }
+
+    void leaveUncompared() {
+        isCompared = false;
+    }
+
+    String fileName() {
+        return isCompared ? span().fileName() : span().rebuiltFileName();
     }
 
     synchronized byte @Nullable [] get(long hash, byte[] packedId) {

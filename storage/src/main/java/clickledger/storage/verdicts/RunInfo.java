@@ -10,7 +10,7 @@ import clickledger.core.io.FileRef;
  */
 record RunInfo(FileRef file, Span span, long items, int buckets, long directoryAt, int waiting) {
 
-    /** Whether it was rebuilt, or merged from a run that was. Its bytes then depend on what its replica had lost. */
+    /** Whether it was rebuilt from the archive or from a log of 0.2.0, or merged from a run that was. Sound replicas may then have other bytes. */
     boolean isRebuilt() {
         return file.name().equals(span.rebuiltFileName());
     }

@@ -158,6 +158,11 @@ public final class RunVerdictStore implements VerdictStore {
     }
 
     @Override
+    public void leaveUncompared() {
+        generations.getLast().leaveUncompared();
+    }
+
+    @Override
     public boolean anyWaiting(long stampMs) {
         return waiting.anyAt(stampMs);
     }
@@ -227,7 +232,7 @@ public final class RunVerdictStore implements VerdictStore {
     private VerdictRun write(Generation frozen) {
         List<Item> items = frozen.sorted();
         return new VerdictRun(
-                files, VerdictRunWriter.write(files, frozen.span().fileName(), frozen.span(), items, items.size()));
+                files, VerdictRunWriter.write(files, frozen.fileName(), frozen.span(), items, items.size()));
     }
 
     private void merge() {

@@ -13,6 +13,8 @@ import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.migration.Migration;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import java.nio.ByteBuffer;
@@ -71,6 +73,31 @@ class LoggedBoundariesTest {
         assertThat(justReplayed(migrated.subList(0, listed + 1)).status().batches())
                 .isEqualTo(
                         justReplayed(leader.log.subList(0, listed + 1)).status().batches());
+    }
+
+    /** A replica that had saved these entries under 0.2.0 keeps their runs in that release's bytes. */
+    @Test
+    void noRunThatIsMadeFromALogOf020IsCompared() {
+        LoneShard leader = afterRandomTraffic(1);
+        LoneShard migrated = replay(leader.log.stream()
+                .map(entry -> Migration.entry(ShardId.click(0), as020(entry)))
+                .toList());
+
+        assertThat(comparedRuns(replay(leader.log))).isNotEmpty();
+        assertThat(comparedRuns(migrated)).isEmpty();
+
+        for (int run = 0; run < 2; run++) {
+            migrated.store(voidOf("later", "new-" + run, null));
+            migrated.call(new SaveCheckpoint());
+            migrated.settle();
+        }
+        assertThat(comparedRuns(migrated)).isNotEmpty();
+    }
+
+    private static List<Claim> comparedRuns(LoneShard shard) {
+        return shard.claims().stream()
+                .filter(claim -> claim.kind() == Derived.VERDICT_RUN)
+                .toList();
     }
 
     @Test

@@ -20,6 +20,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
@@ -116,6 +117,10 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     Checkpoint restore(List<FileRef> gone) {
         gone.forEach(file -> files.delete(file.name()));
         return factory.restore(spec(), files, checkpoint, gone);
+    }
+
+    List<Claim> claims() {
+        return factory.claims(shard(), checkpoint);
     }
 
     private void start() {

@@ -78,6 +78,9 @@ public interface VerdictStore {
      */
     void put(String clickId, byte[] value, long stampMs, long waitedSinceMs, long waitingSinceMs);
 
+    /** Keeps what is put up to the next freeze out of the {@link Factory#claims claims}, and all that it is merged into. */
+    void leaveUncompared();
+
     /** Whether any void may be waiting at this stamp. If not, no click need ask {@link #mayBeWaiting}. */
     boolean anyWaiting(long stampMs);
 

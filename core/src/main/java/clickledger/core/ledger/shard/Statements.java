@@ -147,14 +147,19 @@ final class Statements {
         try (Statement.Writer writer = store.writeStatement(chain.period())) {
             ClosedPeriod totals = new Invoicer(calendar, chain, runs, maxHeldLines, accountsOf(before), writer).write();
             if (totals.entries() != chain.entries()) {
-                return faulty("the period has " + totals.entries() + " stored entries, but " + chain.entries() + " in its chain");
+                return faulty("the period has " + totals.entries() + " stored entries, but " + chain.entries()
+                        + " in its chain");
             }
             Statement statement = writer.finish();
             return new Attempt(
                     new Written(totals, statement),
                     StatementCheck.faultOf(statement, totals, calendar, runs, accountsOf(before)));
-        } catch (ArithmeticException | IllegalArgumentException | IllegalStateException | IndexOutOfBoundsException bug) {
-            // The close is in the log, so a restart would meet this again, on every replica. A disk's failure does stop this one.
+        } catch (ArithmeticException
+                | IllegalArgumentException
+                | IllegalStateException
+                | IndexOutOfBoundsException bug) {
+            // The close is in the log, so a restart would meet this again, on every replica. A disk's failure does stop
+            // this one.
             return faulty("writing it failed with " + bug);
         }
     }
