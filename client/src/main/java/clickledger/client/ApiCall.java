@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import clickledger.client.http.NotSentException;
 import clickledger.client.http.ApiRequest;
 import clickledger.client.http.Nodes;
 import clickledger.client.http.Response;
@@ -29,7 +30,7 @@ final class ApiCall extends Retried<Response> {
         if (response != null) {
             result.complete(response);
         } else if (failure != null) {
-            giveUp(String.valueOf(failure.getMessage()));
+            result.completeExceptionally(new ApiException(0, String.valueOf(failure.getMessage())).initCause(failure));
         }
         return true;
     }
@@ -46,7 +47,7 @@ final class ApiCall extends Retried<Response> {
         }
         unreachable = 0;
         if (response == null) {
-            return request.repeatable();
+            return request.repeatable() || failure instanceof NotSentException;
         }
         return response.status() == 429 || (response.status() == 503 && request.repeatable());
     }

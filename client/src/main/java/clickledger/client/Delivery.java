@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import clickledger.client.http.NoAnswerException;
 import clickledger.client.Outcome.Status;
 import clickledger.client.http.ApiRequest;
 import clickledger.client.http.Nodes;
@@ -14,13 +15,19 @@ import tools.jackson.databind.JsonNode;
 
 /** Sends one batch, and then its unconfirmed items again, until each has a final outcome or time is up. */
 final class Delivery extends Retried<BatchResult> {
-    /** Nodes answer every write within 5 s. */
-    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(7);
+    /** Nodes answer every write within 5 s of its last byte. */
+    private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofSeconds(7);
+
+    /** A node takes no body more slowly than this. */
+    private static final int SLOWEST_BYTES_PER_MS = 128;
+
+    private static final Duration SLOWEST_START = Duration.ofSeconds(10);
 
     private final Batch batch;
     private final Consumer<Try> onTry;
     private final Outcome[] outcomes;
     private int[] unconfirmed;
+    private Duration answerTimeout = FIRST_ANSWER_TIMEOUT;
     private int requests;
     private long sentNs;
 
@@ -38,7 +45,7 @@ final class Delivery extends Retried<BatchResult> {
         requests++;
         sentNs = System.nanoTime();
         return new ApiRequest(
-                "POST", batch.kind.path, "application/x-ndjson", batch.bodyOf(unconfirmed), ANSWER_TIMEOUT, true);
+                "POST", batch.kind.path, "application/x-ndjson", batch.bodyOf(unconfirmed), answerTimeout, true);
     }
 
     @Override
@@ -48,6 +55,10 @@ final class Delivery extends Retried<BatchResult> {
             read(response);
         } else if (failure != null) {
             setAll(new Outcome(Status.RETRY, "unknown", failure.getMessage()));
+        }
+        if (failure instanceof NoAnswerException) {
+            // The link may be too slow for this batch, so it gets all the time that a node would give it.
+            answerTimeout = FIRST_ANSWER_TIMEOUT.plus(SLOWEST_START).plusMillis(batch.body.length / SLOWEST_BYTES_PER_MS);
         }
         int left = 0;
         for (int position : unconfirmed) {

@@ -11,13 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Something that is sent again after pauses, until it is settled. Whatever goes wrong, its result completes. */
 abstract class Retried<T> {
+    /** How long past the timeout a try is awaited, be it on its way or still without a connection. */
+    private static final Duration LAST_TRY = Duration.ofSeconds(5);
+
     final CompletableFuture<T> result = new CompletableFuture<>();
     final Nodes nodes;
     private final Backoff backoff;
+    private final long endNs;
 
     Retried(Nodes nodes, Duration timeout) {
         this.nodes = nodes;
         this.backoff = new Backoff(timeout);
+        this.endNs = System.nanoTime() + timeout.plus(LAST_TRY).toNanos();
     }
 
     abstract ApiRequest nextRequest();
@@ -30,7 +35,7 @@ abstract class Retried<T> {
 
     final void send() {
         guarded(() -> Callbacks.whenDone(
-                nodes.send(nextRequest()),
+                nodes.send(nextRequest(), Duration.ofNanos(endNs - System.nanoTime())),
                 (response, failure) -> guarded(() -> {
                     if (!settle(response, failure, backoff.expired())) {
                         nodes.schedule(this::send, backoff.nextPauseMs(response));

@@ -137,7 +137,7 @@ class HttpsTest {
                         new Connector(null, caFile),
                         new Nodes.Limits(1, 0, 200, Duration.ofMinutes(1)))) {
             for (int i = 0; i < 100; i++) {
-                nodes.send(request);
+                nodes.send(request, request.timeout());
             }
             try (var _ = silent.accept();
                     var _ = silent.accept()) {

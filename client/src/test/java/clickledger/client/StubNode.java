@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -28,6 +29,7 @@ final class StubNode implements AutoCloseable {
     record Answer(int status, String body) {}
 
     final List<Received> received = new CopyOnWriteArrayList<>();
+    volatile Supplier<Answer> health = () -> new Answer(200, "{}");
     private final HttpServer server;
 
     StubNode(Function<Received, Answer> script) throws IOException {
@@ -37,7 +39,7 @@ final class StubNode implements AutoCloseable {
     StubNode(InetSocketAddress address, Function<Received, Answer> script) throws IOException {
         server = HttpServer.create(address, 0);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server.createContext("/health/ready", exchange -> reply(exchange, new Answer(200, "{}")));
+        server.createContext("/health/ready", exchange -> reply(exchange, health.get()));
         server.createContext("/", exchange -> {
             Received request = new Received(
                     exchange.getRequestURI().toString(),

@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import java.util.concurrent.CompletableFuture;
 import static clickledger.client.StubNode.ALL_ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,15 +59,31 @@ class UrlsTest {
         }
     }
 
-    @Test
-    void leavesAnAddressWhoseNodeIsSilent() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"GET", "POST"})
+    void leavesAnAddressWhoseNodeIsSilent(String method) throws IOException {
         try (StubNode second = StubNode.answering(ALL_ACCEPTED);
                 var _ = new ServerSocket(second.port(), 100, InetAddress.getByName("127.0.0.2"));
-                ClickLedgerClient client = to("two-addresses", second)
-                        .readTimeout(Duration.ofMillis(500))
-                        .open()) {
-            assertThatThrownBy(() -> client.get("/v1/status")).hasMessageContaining("did not answer");
-            assertThat(client.submit(CLICK).join().confirmed()).isTrue();
+                ClickLedgerClient client = to("two-addresses", second).open()) {
+            assertThat(client.request(method, "/v1/tokens", null).status()).isEqualTo(200);
+            assertThat(second.received).hasSize(1);
+        }
+    }
+
+    @Test
+    void leavesAnAddressThatFallsSilentDuringARead() throws IOException {
+        CompletableFuture<Answer> paused = new CompletableFuture<>();
+        try (StubNode second = StubNode.answering(ALL_ACCEPTED);
+                StubNode first = new StubNode(new InetSocketAddress("127.0.0.2", second.port()), _ -> paused.join());
+                ClickLedgerClient client = to("two-addresses", second).open()) {
+            var read = client.getAsync("/v1/status");
+            while (first.received.isEmpty() && !read.isDone()) {
+                Thread.onSpinWait();
+            }
+            first.health = paused::join;
+            assertThat(read.join().isObject()).isTrue();
+        } finally {
+            paused.complete(ALL_ACCEPTED);
         }
     }
 

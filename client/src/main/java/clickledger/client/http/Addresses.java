@@ -37,12 +37,21 @@ final class Addresses {
         preferred = address;
     }
 
+    synchronized boolean several() {
+        return known.size() > 1;
+    }
+
+    /** Whether connections have turned away from this address. */
+    synchronized boolean isFormer(@Nullable InetAddress address) {
+        return address != null && preferred != null && !address.equals(preferred);
+    }
+
     /** Turns new connections to the address after this one. False if there is no other. */
     synchronized boolean avoid(InetAddress address) {
-        if (known.size() < 2) {
+        if (!several()) {
             return false;
         }
-        if (address.equals(preferred)) {
+        if (!isFormer(address)) {
             preferred = known.get((known.indexOf(address) + 1) % known.size());
         }
         return true;

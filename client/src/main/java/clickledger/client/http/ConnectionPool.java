@@ -1,5 +1,6 @@
 package clickledger.client.http;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
@@ -60,24 +61,42 @@ final class ConnectionPool {
     /** Fails the requests that can be sent elsewhere. Callable from any thread. */
     void abandon() {
         loop.execute(() -> {
-            IOException stalled = new IOException(url + " stopped answering");
-            failWaiting(stalled);
-            for (Connection connection : List.copyOf(connections)) {
-                if (connection.exchange == null || connection.exchange.request.repeatable()) {
-                    connection.fail(stalled);
-                }
-            }
+            failWaiting(stalled());
+            abandon(_ -> true);
         });
+    }
+
+    /** The same, for only those at an address that connections have turned away from. */
+    void abandonFormerAddresses() {
+        loop.execute(() -> abandon(connection -> addresses.isFormer(connection.address)));
+    }
+
+    private void abandon(Predicate<Connection> which) {
+        for (Connection connection : List.copyOf(connections)) {
+            if (which.test(connection) && (connection.exchange == null || connection.exchange.request.repeatable())) {
+                connection.fail(stalled());
+            }
+        }
+    }
+
+    private IOException stalled() {
+        return new IOException(url + " stopped answering");
     }
 
     private void dispatch() {
         while (!loop.isShuttingDown() && !waiting.isEmpty() && (!idle.isEmpty() || mayOpen(max))) {
-            Exchange next = waiting.remove();
-            if (idle.isEmpty() || mayOpen(min)) {
-                new Connection().open(next);
+            if (waiting.getFirst().answer.isDone()) {
+                waiting.remove();
+            } else if (idle.isEmpty() || mayOpen(min)) {
+                new Connection().open(waiting.remove());
             } else {
                 // With a minimum, all connections take turns. Otherwise the warmest is reused.
-                (min > 0 ? idle.removeFirst() : idle.removeLast()).carry(next);
+                Connection free = min > 0 ? idle.removeFirst() : idle.removeLast();
+                if (addresses.isFormer(free.address)) {
+                    free.close();
+                } else {
+                    free.carry(waiting.remove());
+                }
             }
         }
     }
@@ -102,7 +121,7 @@ final class ConnectionPool {
             connections.add(this);
             opening++;
             carry(first);
-            Callbacks.whenDone(connector.connect(url, addresses, loop), (opened, cause) -> {
+            Callbacks.whenDone(connector.connect(url, addresses, loop, trying -> address = trying), (opened, cause) -> {
                 if (!loop.inEventLoop()) {
                     // The loop has shut down, and the client settles what is left.
                     return;
@@ -110,11 +129,12 @@ final class ConnectionPool {
                 opening--;
                 if (opened == null) {
                     IOException failure = new UnreachableException(url, cause);
-                    failWaiting(failure);
+                    if (connections.contains(this)) {
+                        failWaiting(failure);
+                    }
                     fail(failure);
                 } else if (connections.contains(this)) {
                     channel = opened.channel();
-                    address = opened.address();
                     opened.answerTo(this);
                     write(channel, first);
                 } else {
@@ -134,14 +154,8 @@ final class ConnectionPool {
         }
 
         private void timeOut(long timeoutMs) {
-            IOException silent = new IOException(url + " did not answer within " + timeoutMs + " ms");
-            if (turnToAnotherAddress()) {
-                List<Connection> asStuck = idle.stream()
-                        .filter(other -> Objects.equals(other.address, address))
-                        .toList();
-                asStuck.forEach(other -> other.fail(silent));
-            }
-            fail(silent);
+            turnToAnotherAddress();
+            fail(new NoAnswerException(url + " did not answer within " + timeoutMs + " ms"));
         }
 
         private boolean turnToAnotherAddress() {
@@ -184,8 +198,7 @@ final class ConnectionPool {
             if (HttpUtil.isKeepAlive(message) && !(response.status() == 503 && turnToAnotherAddress())) {
                 idle.add(this);
             } else {
-                connections.remove(this);
-                var _ = context.close();
+                close();
             }
             dispatch();
             if (finished != null) {
@@ -210,19 +223,24 @@ final class ConnectionPool {
         }
 
         void fail(IOException failure) {
-            if (!connections.remove(this)) {
+            if (!connections.contains(this)) {
                 return;
             }
             Exchange failed = release();
-            if (channel != null) {
-                var _ = channel.close();
-            }
+            close();
             if (failed == null) {
                 idle.remove(this);
             } else {
                 failed.answer.completeExceptionally(failure);
             }
             dispatch();
+        }
+
+        void close() {
+            connections.remove(this);
+            if (channel != null) {
+                var _ = channel.close();
+            }
         }
 
         private @Nullable Exchange release() {

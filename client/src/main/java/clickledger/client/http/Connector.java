@@ -1,5 +1,6 @@
 package clickledger.client.http;
 
+import java.util.function.Consumer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -48,11 +49,15 @@ public final class Connector {
         }
     }
 
-    /** Tries each of the host's addresses in turn, and fails as the last one did. Completes on {@code loop}. */
-    CompletableFuture<Opened> connect(BaseUrl url, Addresses addresses, EventLoop loop) {
+    /**
+     * Tries each of the host's addresses in turn, and fails as the last one did. Completes on {@code loop}.
+     *
+     * @param trying is told of each address before it is tried
+     */
+    CompletableFuture<Opened> connect(BaseUrl url, Addresses addresses, EventLoop loop, Consumer<InetAddress> trying) {
         return addresses
                 .resolve()
-                .thenComposeAsync(all -> connectToAny(url, all, loop), loop)
+                .thenComposeAsync(all -> connectToAny(url, all, loop, trying), loop)
                 .whenCompleteAsync(
                         (opened, _) -> {
                             if (opened != null) {
@@ -62,11 +67,12 @@ public final class Connector {
                         loop);
     }
 
-    private CompletableFuture<Opened> connectToAny(BaseUrl url, List<InetAddress> addresses, EventLoop loop) {
+    private CompletableFuture<Opened> connectToAny(BaseUrl url, List<InetAddress> addresses, EventLoop loop, Consumer<InetAddress> trying) {
+        trying.accept(addresses.getFirst());
         CompletableFuture<Opened> first = connectTo(url, addresses.getFirst(), loop);
         return addresses.size() == 1
                 ? first
-                : first.exceptionallyCompose(_ -> connectToAny(url, addresses.subList(1, addresses.size()), loop));
+                : first.exceptionallyCompose(_ -> connectToAny(url, addresses.subList(1, addresses.size()), loop, trying));
     }
 
     private CompletableFuture<Opened> connectTo(BaseUrl url, InetAddress address, EventLoop loop) {

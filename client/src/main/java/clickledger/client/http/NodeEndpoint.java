@@ -1,5 +1,6 @@
 package clickledger.client.http;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,71 +11,141 @@ import java.util.function.BooleanSupplier;
  * One node's connections and health.
  *
  * <p>Silence alone doesn't show that a node is stuck: a healthy one is silent too while it waits for an election. So
- * a silent node is asked a question that it can answer by itself, and is given up only if it doesn't.
+ * a silent node is asked a question that it can answer by itself. Nor does it show that if the client's own link is
+ * slow, so its requests are given up only once another node, or another of its addresses, has answered much sooner.
  */
 final class NodeEndpoint {
     private static final long SILENCE_NS = 100_000_000;
+    private static final long LONGEST_CHECK_NS = 5_000_000_000L;
 
+    private final Addresses addresses;
     private final List<ConnectionPool> pools;
     private final ConnectionPool checks;
-    private final ApiRequest healthCheck;
+    private final Duration stallTimeout;
     private final AtomicInteger unanswered = new AtomicInteger();
     private volatile long silentSinceNs = System.nanoTime();
     private volatile boolean healthy = true;
-    private volatile boolean checking;
 
-    NodeEndpoint(List<ConnectionPool> pools, ConnectionPool checks, Duration stallTimeout) {
+    // These belong to the thread that watches, which is also that of the checks.
+    private boolean checking;
+    private Duration checkTimeout;
+    private @Nullable Check passed;
+    private @Nullable Check missed;
+
+    private record Check(long askedNs, long endedNs) {
+        long tookNs() {
+            return endedNs - askedNs;
+        }
+
+        /** Whether this one shows that the link was not why that one got no answer. */
+        boolean outdid(Check missed) {
+            return endedNs - missed.askedNs > 0 && 2 * tookNs() < missed.tookNs();
+        }
+    }
+
+    NodeEndpoint(Addresses addresses, List<ConnectionPool> pools, ConnectionPool checks, Duration stallTimeout) {
+        this.addresses = addresses;
         this.pools = pools;
         this.checks = checks;
-        this.healthCheck = new ApiRequest("GET", "/health/ready", "", new byte[0], stallTimeout, true);
+        this.stallTimeout = stallTimeout;
+        checkTimeout = stallTimeout;
     }
 
     boolean healthy() {
         return healthy;
     }
 
-    CompletableFuture<Response> send(ApiRequest request, int turn) {
+    boolean hasSeveralAddresses() {
+        return addresses.several();
+    }
+
+    /** A request that has not left when {@code answer} completes never does. */
+    void send(ApiRequest request, int turn, CompletableFuture<Response> answer) {
+        if (request.repeatable()) {
+            carry(request, turn, answer);
+            return;
+        }
+        // It can't be taken back from a silent node, so one that can goes ahead of it.
+        CompletableFuture<Response> alive = new CompletableFuture<>();
+        Callbacks.whenDone(alive, (_, failure) -> {
+            if (failure == null) {
+                carry(request, turn, answer);
+            } else {
+                answer.completeExceptionally(
+                        failure instanceof NotSentException
+                                ? failure
+                                : new NotSentException(String.valueOf(failure.getMessage()), failure));
+            }
+        });
+        carry(healthCheck(request.timeout()), turn, alive);
+    }
+
+    private void carry(ApiRequest request, int turn, CompletableFuture<Response> answer) {
         if (unanswered.getAndIncrement() == 0) {
             silentSinceNs = System.nanoTime();
         }
-        CompletableFuture<Response> answer = new CompletableFuture<>();
-        CompletableFuture<Response> callers = new CompletableFuture<>();
         Callbacks.whenDone(answer, (response, failure) -> {
             unanswered.decrementAndGet();
             if (response != null) {
                 silentSinceNs = System.nanoTime();
-                callers.complete(response);
-            } else {
-                if (failure instanceof UnreachableException) {
-                    healthy = false;
-                }
-                callers.completeExceptionally(failure);
+            } else if (failure instanceof UnreachableException) {
+                healthy = false;
             }
         });
         pools.get(turn % pools.size()).send(request, answer);
-        return callers;
     }
 
-    /** Checks a node that is silent or was given up. Called at short intervals, from one thread. */
-    void watch(BooleanSupplier anotherIsHealthy) {
-        long askedNs = System.nanoTime();
-        boolean silent = unanswered.get() > 0 && askedNs - silentSinceNs > SILENCE_NS;
-        if (checking || (healthy && !silent)) {
-            return;
+    boolean isSilent() {
+        return unanswered.get() > 0 && System.nanoTime() - silentSinceNs > SILENCE_NS;
+    }
+
+    /** Called at short intervals, from one thread. While any node is silent all are checked, to have a comparison. */
+    void watch(boolean anyIsSilent, List<NodeEndpoint> all) {
+        Check miss = missed;
+        if (miss != null && outdid(miss)) {
+            missed = null;
+            pools.forEach(ConnectionPool::abandonFormerAddresses);
+        } else if (miss != null && isSilentSince(miss) && all.stream().anyMatch(other -> other.outdid(miss))) {
+            missed = null;
+            pools.forEach(ConnectionPool::abandon);
         }
+        if (!checking && (anyIsSilent || !healthy)) {
+            check();
+        }
+    }
+
+    private boolean outdid(Check miss) {
+        return healthy && passed != null && passed.outdid(miss);
+    }
+
+    private boolean isSilentSince(Check miss) {
+        return silentSinceNs - miss.askedNs < 0 && (passed == null || passed.endedNs - miss.askedNs < 0);
+    }
+
+    private void check() {
         checking = true;
+        long askedNs = System.nanoTime();
         CompletableFuture<Response> answer = new CompletableFuture<>();
-        Callbacks.whenDone(answer, (response, _) -> {
+        Callbacks.whenDone(answer, (response, failure) -> {
+            Check check = new Check(askedNs, System.nanoTime());
             if (response != null) {
                 healthy = response.status() != 503;
-            } else if (silentSinceNs - askedNs < 0) {
+                passed = check;
+            } else if (isSilentSince(check)) {
                 healthy = false;
-                if (anotherIsHealthy.getAsBoolean()) {
-                    pools.forEach(ConnectionPool::abandon);
-                }
+                // A refusal, unlike silence, is no fault of a slow link.
+                missed = failure instanceof NoAnswerException
+                        ? check
+                        : new Check(askedNs, askedNs + LONGEST_CHECK_NS);
             }
+            // On a slow link the checks get longer, until a sound node passes them.
+            checkTimeout = Duration.ofNanos(Math.max(stallTimeout.toNanos(), Math.min(2 * check.tookNs(), LONGEST_CHECK_NS)));
             checking = false;
         });
-        checks.send(healthCheck, answer);
+        checks.send(healthCheck(checkTimeout), answer);
+    }
+
+    private static ApiRequest healthCheck(Duration timeout) {
+        return new ApiRequest("GET", "/health/ready", "", new byte[0], timeout, true);
     }
 }

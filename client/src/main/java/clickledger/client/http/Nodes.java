@@ -1,5 +1,6 @@
 package clickledger.client.http;
 
+import java.util.concurrent.RejectedExecutionException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoop;
@@ -21,6 +22,7 @@ public final class Nodes implements AutoCloseable {
 
     private final EventLoopGroup loops;
     private final List<NodeEndpoint> nodes;
+    private final SendWindow window = new SendWindow(System::nanoTime);
     private final AtomicInteger turns =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
@@ -38,7 +40,7 @@ public final class Nodes implements AutoCloseable {
         nodes = urls.stream()
                 .map(url -> {
                     Addresses addresses = new Addresses(url.host());
-                    return new NodeEndpoint(
+                    return new NodeEndpoint(addresses,
                             each.stream()
                                     .map(loop -> new ConnectionPool(url, addresses, loop, connector, min, max))
                                     .toList(),
@@ -46,11 +48,9 @@ public final class Nodes implements AutoCloseable {
                             limits.stallTimeout);
                 })
                 .toList();
-        if (nodes.size() > 1) {
             each.getFirst()
                     .scheduleWithFixedDelay(this::watch, WATCH_INTERVAL_MS, WATCH_INTERVAL_MS, MILLISECONDS)
                     .addListener(Nodes::reportFailure);
-        }
     }
 
     public int size() {
@@ -60,8 +60,23 @@ public final class Nodes implements AutoCloseable {
     /**
      * The future fails with an {@link java.io.IOException} if the node gives no answer. From {@link #close} on it may
      * never complete, and this and {@link #schedule} throw {@link java.util.concurrent.RejectedExecutionException}.
+     *
+     * @param patience bounds all of it, while the request's own timeout starts only once it has a connection
      */
-    public CompletableFuture<Response> send(ApiRequest request) {
+    public CompletableFuture<Response> send(ApiRequest request, Duration patience) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        Future<?> timer = loops.schedule(
+                () -> answer.completeExceptionally(new NoAnswerException("no node answered in time")), patience.toMillis(), MILLISECONDS);
+        Callbacks.whenDone(answer, (_, _) -> timer.cancel(false));
+        if (request.body().length == 0) {
+            route(request, answer);
+        } else {
+            window.add(request.body().length, answer, () -> route(request, answer));
+        }
+        return answer;
+    }
+
+    private void route(ApiRequest request, CompletableFuture<Response> answer) {
         int turn = 0;
         // After one round with no healthy node, the next is tried anyway.
         for (int skipped = 0; skipped <= nodes.size(); skipped++) {
@@ -70,7 +85,11 @@ public final class Nodes implements AutoCloseable {
                 break;
             }
         }
-        return nodes.get(turn % nodes.size()).send(request, turn / nodes.size());
+        try {
+            nodes.get(turn % nodes.size()).send(request, turn / nodes.size(), answer);
+        } catch (RejectedExecutionException closed) {
+            // It has waited in the window, and the client settles what is left.
+        }
     }
 
     public void schedule(Runnable task, long delayMs) {
@@ -84,8 +103,9 @@ public final class Nodes implements AutoCloseable {
     }
 
     private void watch() {
-        for (NodeEndpoint node : nodes) {
-            node.watch(() -> nodes.stream().anyMatch(NodeEndpoint::healthy));
+        if (nodes.size() > 1 || nodes.getFirst().hasSeveralAddresses()) {
+            boolean anyIsSilent = nodes.stream().anyMatch(NodeEndpoint::isSilent);
+            nodes.forEach(node -> node.watch(anyIsSilent, nodes));
         }
     }
 

@@ -1,0 +1,112 @@
+package clickledger.client;
+
+import java.util.concurrent.TimeUnit;
+import static clickledger.client.StubNode.ALL_ACCEPTED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.client.Outcome.Status;
+import clickledger.client.StubNode.Answer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** When answers are slow to come, the client neither makes it worse nor waits for ever. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SlowLinkTest {
+    private static final Duration NEVER = Duration.ofHours(1);
+
+    private final CompletableFuture<Answer> gate = new CompletableFuture<>();
+
+    @AfterEach
+    void openTheGate() {
+        gate.complete(ALL_ACCEPTED);
+    }
+
+    @Test
+    void aBacklogDoesNotLeaveAllAtOnce() throws IOException {
+        try (StubNode node = new StubNode(request -> request.body().isEmpty() ? ALL_ACCEPTED : gate.join());
+                ClickLedgerClient client = ClickLedgerClient.to(node.url()).open()) {
+            var results = Stream.generate(() -> client.send(batchOf(64 << 10)))
+                    .limit(100)
+                    .toList();
+            // It gets its connection after every batch that has left.
+            client.get("/v1/status");
+            int left = node.received.size();
+            gate.complete(ALL_ACCEPTED);
+
+            assertThat(left).isLessThan(20);
+            assertThat(results).allMatch(result -> result.join().count(Status.ACCEPTED) == 1);
+        }
+    }
+
+    @Test
+    void aBatchThatTakesLongerThanItsFirstTryGetsThrough() throws IOException {
+        Supplier<Answer> slowly = () -> new CompletableFuture<Answer>()
+                .completeOnTimeout(ALL_ACCEPTED, 7_500, TimeUnit.MILLISECONDS)
+                .join();
+        try (StubNode node = new StubNode(_ -> slowly.get());
+                ClickLedgerClient client = ClickLedgerClient.to(node.url())
+                        .writeTimeout(Duration.ofSeconds(50))
+                        .open()) {
+            assertThat(client.send(batchOf(10)).join().count(Status.ACCEPTED)).isOne();
+        }
+    }
+
+    @Test
+    void noNodeIsLeftForOneThatIsAsSlow() throws Exception {
+        CountDownLatch checks = new CountDownLatch(8);
+        try (StubNode one = new StubNode(_ -> gate.join());
+                StubNode other = new StubNode(_ -> gate.join());
+                ClickLedgerClient client = ClickLedgerClient.to(one.url(), other.url())
+                        .stallTimeout(Duration.ofMillis(100))
+                        .readTimeout(NEVER)
+                        .open()) {
+            one.health = other.health = () -> {
+                checks.countDown();
+                return gate.join();
+            };
+            var read = client.getAsync("/v1/status");
+            checks.await();
+            int sent = one.received.size() + other.received.size();
+            gate.complete(ALL_ACCEPTED);
+            read.join();
+
+            assertThat(sent).isLessThan(2);
+        }
+    }
+
+    /** Each would otherwise wait its turn for the one connection, and hold that for a try's seconds. */
+    @Test
+    void writesThatWaitForAConnectionEndWithTheirTime() throws IOException {
+        try (ServerSocket silent = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+                ClickLedgerClient client = ClickLedgerClient.to("http://127.0.0.1:" + silent.getLocalPort())
+                        .connections(0, 1)
+                        .batching(1, NEVER)
+                        .writeTimeout(Duration.ofSeconds(1))
+                        .open()) {
+            List<CompletableFuture<Outcome>> outcomes = IntStream.range(0, 100)
+                    .mapToObj(i -> client.submit(new Click("c" + i, 17, 4211, Instant.EPOCH, 1, null)))
+                    .toList();
+            assertThat(outcomes).allMatch(outcome -> outcome.join().status() == Status.RETRY);
+        }
+    }
+
+    private static Batch batchOf(int bytes) {
+        byte[] item = ("{" + " ".repeat(bytes) + "}").getBytes(UTF_8);
+        Batch.Builder batch = new Batch.Builder(Batch.Kind.CLICKS);
+        batch.addJson(item, 0, item.length);
+        return batch.build();
+    }
+}
