@@ -136,7 +136,7 @@ class LayeringTest {
                 .resideOutsideOfPackages("..migration..", "..cluster.backup..", "..server.node..")
                 .and()
                 // Readers of the feed keep their cursors for ever.
-                .haveNameNotMatching(".*\\.FeedRoute(\\$.*)?")
+                .haveNameNotMatching(".*\\.FeedCursor(\\$.*)?")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("..migration..")

@@ -1,5 +1,6 @@
 package clickledger.cli.billing;
 
+import clickledger.server.billing.FeedCursor;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
@@ -54,9 +55,10 @@ public final class FeedCommand implements Callable<Integer> {
         long entries = 0;
         JsonNode page;
         do {
+            String cursor = file.cursor();
             page = client.get(QueryString.of("/v1/feed")
                     .with("limit", PAGE_ENTRIES)
-                    .with("cursor", file.cursor())
+                    .with("cursor", cursor == null ? null : FeedCursor.shortened(cursor))
                     .text());
             file.append(page);
             entries += page.get("entries").size();

@@ -1,5 +1,6 @@
 package clickledger.cli.billing;
 
+import java.nio.file.DirectoryStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -25,7 +26,8 @@ import tools.jackson.databind.json.JsonMapper;
  * A file of feed entries, and beside it a mark: the feed's cursor and the file's length at that cursor. Whatever lies
  * past the mark was cut short by a crash, and is fetched again. So the file has each entry exactly once.
  *
- * <p>While it is open, the file may be rotated by emptying or renaming it. The entries then go on in a new one.
+ * <p>While it is open, the file may be rotated by emptying or renaming it. The entries then go on in a new one. If it
+ * is renamed after a crash, what lies past the mark is cut off there.
  */
 final class FeedFile implements AutoCloseable {
     private static final String ENTRY_START = "{\"entry_id\":";
@@ -36,9 +38,18 @@ final class FeedFile implements AutoCloseable {
     private Opened opened;
     private Mark mark;
 
-    /** @param checksum of the last bytes before the mark, to tell this file from another; may be left out */
+    /**
+     * @param checksum of the last bytes before the mark, to tell this file from another; may be left out
+     * @param writing set for as long as there may be entries past the mark
+     */
     record Mark(
-            @Nullable String cursor, long bytes, @Nullable Long checksum) {}
+            @Nullable String cursor, long bytes, @Nullable Long checksum, @Nullable Writing writing) {}
+
+    /**
+     * @param fileKey stays with the file when that is renamed
+     * @param from where the page starts. Users change the mark's own length, so it is repeated here
+     */
+    record Writing(String fileKey, long from) {}
 
     /** Appending leaves no hole of NULs if the file is emptied just before a write, but can't be combined with reading. */
     private record Opened(
@@ -58,6 +69,34 @@ final class FeedFile implements AutoCloseable {
             }
         }
 
+        /** Only what an interrupted {@link #append} can leave may be cut off. A power loss may turn some of it into NULs. */
+        boolean hasOnlyOnePageAfter(long start) throws IOException {
+            // Not closed, since closing any channel of a file ends this process's lock on it.
+            BufferedReader tail = new BufferedReader(Channels.newReader(reader.position(start), ISO_8859_1));
+            int lines = 0;
+            for (String line = tail.readLine(); line != null; line = tail.readLine()) {
+                String written = line.split("\0", 2)[0];
+                if (++lines > FeedCommand.PAGE_ENTRIES
+                        || !(written.startsWith(ENTRY_START) || ENTRY_START.startsWith(written))) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        long checksumAt(long end) throws IOException {
+            ByteBuffer last = ByteBuffer.allocate((int) Math.min(CHECKED_BYTES, end));
+            reader.read(last, end - last.capacity());
+            CRC32C checksum = new CRC32C();
+            checksum.update(last.flip());
+            return checksum.getValue();
+        }
+
+        void cutTo(long bytes) throws IOException {
+            writer.truncate(bytes);
+            writer.force(true);
+        }
+
         @Override
         public void close() throws IOException {
             try (reader) {
@@ -69,7 +108,7 @@ final class FeedFile implements AutoCloseable {
     private FeedFile(Path file) throws IOException {
         this.file = file;
         markFile = file.toAbsolutePath().resolveSibling(file.getFileName() + ".cursor");
-        mark = new Mark(null, 0, null);
+        mark = new Mark(null, 0, null, null);
         opened = Opened.at(file);
     }
 
@@ -93,16 +132,34 @@ final class FeedFile implements AutoCloseable {
         followRotation();
         StringBuilder lines = new StringBuilder();
         page.get("entries").forEach(entry -> lines.append(entry).append('\n'));
-        for (ByteBuffer bytes = UTF_8.encode(lines.toString()); bytes.hasRemaining(); ) {
-            opened.writer.write(bytes);
+        if (!lines.isEmpty()) {
+            write(UTF_8.encode(lines.toString()));
         }
-        opened.writer.force(true);
         moveMark(page.get("next_cursor").stringValue());
     }
 
     @Override
     public void close() throws IOException {
         opened.close();
+    }
+
+    private void write(ByteBuffer page) throws IOException {
+        save(new Mark(mark.cursor(), mark.bytes(), mark.checksum(), new Writing(String.valueOf(opened.key), mark.bytes())));
+        try {
+            while (page.hasRemaining()) {
+                opened.writer.write(page);
+            }
+            opened.writer.force(true);
+        } catch (IOException failure) {
+            // A full disk invites a rotation, which may put the file out of reach.
+            try {
+                opened.cutTo(mark.bytes());
+                moveMark(mark.cursor());
+            } catch (IOException too) {
+                failure.addSuppressed(too);
+            }
+            throw failure;
+        }
     }
 
     private void resume() throws IOException {
@@ -112,16 +169,47 @@ final class FeedFile implements AutoCloseable {
         } else if (size > 0) {
             throw new IOException(file + " is not empty, and there is no " + markFile + " to resume it from");
         }
-        if (size < mark.bytes()) {
-            throw new IOException(
-                    file + " is shorter than " + markFile + " says; to go on in a new file, set bytes to 0 there");
+        Writing writing = mark.writing();
+        if (writing != null && size == 0 && (writing.from() > 0 || !writing.fileKey().equals(String.valueOf(opened.key)))) {
+            cutRenamedFile(writing);
+        } else if (size < mark.bytes()) {
+            throw new IOException(file + " is shorter than " + markFile + " says; to go on in a new file, "
+                    + howToGoOn(mark.bytes()));
+        } else {
+            boolean sameFile =
+                    mark.bytes() == 0 || mark.checksum() == null || mark.checksum() == opened.checksumAt(mark.bytes());
+            if (!sameFile || !opened.hasOnlyOnePageAfter(mark.bytes())) {
+                throw changedByAnother();
+            }
+            opened.cutTo(mark.bytes());
         }
-        boolean sameFile = mark.bytes() == 0 || mark.checksum() == null || mark.checksum() == checksumAt(mark.bytes());
-        if (!sameFile || !hasOnlyOnePageAfterMark()) {
-            throw changedByAnother();
-        }
-        opened.writer.truncate(mark.bytes());
         moveMark(mark.cursor());
+    }
+
+    private void cutRenamedFile(Writing writing) throws IOException {
+        try (DirectoryStream<Path> siblings = Files.newDirectoryStream(markFile.getParent())) {
+            for (Path sibling : siblings) {
+                // The key of a file that was deleted may have passed to any other.
+                if (writing.fileKey().equals(String.valueOf(keyOf(sibling)))
+                        && Files.isRegularFile(sibling)
+                        && Files.size(sibling) >= writing.from()) {
+                    try (Opened renamed = Opened.at(sibling)) {
+                        if (Objects.equals(mark.checksum(), renamed.checksumAt(writing.from()))
+                                && renamed.hasOnlyOnePageAfter(writing.from())) {
+                            renamed.cutTo(writing.from());
+                            return;
+                        }
+                    }
+                }
+            }
+        }
+        throw new IOException(file + " was taken away with an unfinished page at its end, which will come again;"
+                + " to go on in a new file, " + howToGoOn(writing.from()));
+    }
+
+    private String howToGoOn(long wholeBytes) {
+        return "keep only the first " + wholeBytes + " bytes of the old one, and set bytes to 0"
+                + (mark.writing() == null ? "" : " and writing to null") + " in " + markFile;
     }
 
     private void followRotation() throws IOException {
@@ -138,33 +226,14 @@ final class FeedFile implements AutoCloseable {
         }
     }
 
-    /** Only what an interrupted {@link #append} can leave may be cut off. A power loss may turn some of it into NULs. */
-    private boolean hasOnlyOnePageAfterMark() throws IOException {
-        // Not closed, since closing any channel of a file ends this process's lock on it.
-        BufferedReader tail = new BufferedReader(Channels.newReader(opened.reader.position(mark.bytes()), ISO_8859_1));
-        int lines = 0;
-        for (String line = tail.readLine(); line != null; line = tail.readLine()) {
-            String written = line.split("\0", 2)[0];
-            if (++lines > FeedCommand.PAGE_ENTRIES
-                    || !(written.startsWith(ENTRY_START) || ENTRY_START.startsWith(written))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     private void moveMark(@Nullable String cursor) throws IOException {
         long size = opened.writer.size();
-        mark = new Mark(cursor, size, checksumAt(size));
-        Durable.replace(markFile, JsonMapper.shared().writeValueAsBytes(mark));
+        save(new Mark(cursor, size, opened.checksumAt(size), null));
     }
 
-    private long checksumAt(long end) throws IOException {
-        ByteBuffer last = ByteBuffer.allocate((int) Math.min(CHECKED_BYTES, end));
-        opened.reader.read(last, end - last.capacity());
-        CRC32C checksum = new CRC32C();
-        checksum.update(last.flip());
-        return checksum.getValue();
+    private void save(Mark next) throws IOException {
+        mark = next;
+        Durable.replace(markFile, JsonMapper.shared().writeValueAsBytes(mark));
     }
 
     private IOException changedByAnother() {

@@ -74,6 +74,43 @@ class FeedFileTest {
         assertThat(Files.readString(file)).isEqualTo(content);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void cutsOffWhatACrashLeftInAFileThatWasRenamedSince(boolean inItsFirstPage) throws IOException {
+        Path rotated = file.resolveSibling("entries.1");
+        try (FeedFile feed = FeedFile.open(file)) {
+            if (inItsFirstPage) {
+                Files.delete(file);
+            }
+            crashAfterWriting(feed, "2");
+        }
+        Files.move(file, rotated);
+
+        try (FeedFile feed = FeedFile.open(file)) {
+            assertThat(feed.cursor()).isEqualTo("after 1");
+            feed.append(page("2"));
+        }
+        assertThat(Files.readString(rotated)).isEqualTo(inItsFirstPage ? "" : line("1"));
+        assertThat(Files.readString(file)).isEqualTo(line("2"));
+    }
+
+    @Test
+    void saysWhereToCutAFileThatWasMovedOutOfReachAfterACrash() throws IOException {
+        try (FeedFile feed = FeedFile.open(file)) {
+            crashAfterWriting(feed, "2");
+        }
+        Files.move(file, Files.createDirectory(file.resolveSibling("old")).resolve("entries.1"));
+
+        assertThatThrownBy(() -> FeedFile.open(file))
+                .hasMessageContaining("first " + line("1").length() + " bytes");
+    }
+
+    /** A page with no cursor fails between its entries and its mark. */
+    private static void crashAfterWriting(FeedFile feed, String entryId) {
+        JsonNode page = JsonMapper.shared().readTree("{\"entries\": [" + line(entryId) + "]}");
+        assertThatThrownBy(() -> feed.append(page)).isInstanceOf(RuntimeException.class);
+    }
+
     private static String line(String entryId) {
         return "{\"entry_id\":\"" + entryId + "\"}\n";
     }

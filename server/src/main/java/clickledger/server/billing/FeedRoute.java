@@ -3,7 +3,6 @@ package clickledger.server.billing;
 import clickledger.core.io.Cursors;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.Page;
-import clickledger.core.migration.Migration;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerRoutes.Entry;
@@ -36,12 +35,6 @@ public final class FeedRoute {
             boolean caughtUp,
             @Nullable Instant watermark) {}
 
-    /**
-     * Shards take turns, from {@code nextShard}, so that a busy one starves no other. An empty place is the start. Readers
-     * keep cursors for ever, and this record's name is in their checksum.
-     */
-    record FeedCursor(String clusterId, int nextShard, List<String> places) {}
-
     public FeedRoute(NodeServices node) {
         this.node = node;
     }
@@ -56,9 +49,10 @@ public final class FeedRoute {
 
     private CompletableFuture<Feed> feed(Call call) {
         int shards = node.spec().ledgerShards();
-        FeedCursor cursor = Objects.requireNonNullElse(
-                call.cursor(FeedCursor.class),
-                new FeedCursor(node.spec().clusterId(), 0, Collections.nCopies(shards, "")));
+        String text = call.optionalText("cursor");
+        FeedCursor cursor = text != null
+                ? FeedCursor.of(text)
+                : new FeedCursor(node.spec().clusterId(), 0, Collections.nCopies(shards, ""));
         // A restored cluster has a new identity, and may number its later entries differently.
         if (!node.spec().clusterId().equals(cursor.clusterId())
                 || cursor.places().size() != shards) {
@@ -67,7 +61,7 @@ public final class FeedRoute {
         return new Reading(node.forCall(call), cursor, call.limit()).fill();
     }
 
-    /** One request's way through the shards. */
+    /** One request's way through the shards. They take turns, so that a busy one starves no other. */
     private static final class Reading {
         private final NodeServices node;
         private final List<Entry> entries = new ArrayList<>();
@@ -81,16 +75,16 @@ public final class FeedRoute {
         Reading(NodeServices node, FeedCursor cursor, int limit) {
             this.node = node;
             this.limit = limit;
-            places = new ArrayList<>(
-                    cursor.places().stream().map(Migration::feedPlace).toList());
+            places = new ArrayList<>(cursor.places());
             shard = Math.floorMod(cursor.nextShard(), places.size());
         }
 
         CompletableFuture<Feed> fill() {
             if (asked == places.size() || entries.size() == limit) {
                 boolean atEnd = caughtUp && asked == places.size();
-                String next = Objects.requireNonNull(
-                        Cursors.encode(new FeedCursor(node.spec().clusterId(), shard, places)));
+                int last = Math.floorMod(shard - 1, places.size());
+                int nextShard = FeedCursor.mustStayAt(last, places) ? last : shard;
+                String next = new FeedCursor(node.spec().clusterId(), nextShard, places).text();
                 return CompletableFuture.completedFuture(
                         new Feed(entries, next, atEnd, atEnd ? Instant.ofEpochMilli(watermarkMs) : null));
             }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Netty's decoder, which is passed by when a request's head repeats the connection's {@link KnownHead}. */
 final class RequestDecoder extends HttpRequestDecoder {
-    private static final int MAX_LINE_BYTES = 4 << 10;
+    private static final int MAX_LINE_BYTES = 8 << 10;
     private static final int MAX_HEADER_BYTES = 12 << 10;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     /** A sender with an id or a date in each head is not worth watching. */

@@ -84,6 +84,10 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     }
 
     public FakeCluster(HttpLimits limits, List<Route> moreRoutes, SslContext tls) {
+        this(limits, moreRoutes, tls, SPEC);
+    }
+
+    public FakeCluster(HttpLimits limits, List<Route> moreRoutes, SslContext tls, ClusterSpec spec) {
         on(StoreAttempts.class, this::store);
         on(StoreVerdicts.class, this::store);
         on(
@@ -95,7 +99,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     tls,
                     limits,
-                    new NodeServices(SPEC, true, this, this, () -> nodes, new PrometheusRegistry()),
+                    new NodeServices(spec, true, this, this, () -> nodes, new PrometheusRegistry()),
                     new TokenCache.Config(configDir, Secrets.sha256(ADMIN), false),
                     moreRoutes);
         } catch (IOException e) {

@@ -1,0 +1,19 @@
+# `feed` gave entries twice after a crash and a rotation (K58)
+
+**Found by** the independent check of the clients, made by a model. A full disk ended `feed` within a page, the file was renamed, and the user did as the command
+said. 4,789 entries were in both files.
+
+**Cause.** What lies past the mark was cut off only in a file that still had its name. The advice didn't say to cut the old file, and destroyed the length needed for it.
+If the crash came in a file's first page there was not even an error.
+
+**Fix.** A write that fails is cut off at once. For a kill, the mark says which file is being written, by its inode, before each page. A start that finds that file
+renamed in its folder, with the mark's checksum and only entries after it, cuts it and goes on in a new one. Otherwise it stops, and says how many bytes to keep.
+
+I thought of finding the old file by its content alone. That could cut a user's copy, or another feed's file.
+
+**Left.** A kill within a file's very first page, followed by `copytruncate` (or a deletion whose inode the new file gets), looks just like a kill before anything was
+written. It must go on by itself then, so the copy's entries come again.
+
+**Cost.** One more synced write of the mark for each page that has entries.
+
+**Tests.** `FeedFileTest.cutsOffWhatACrashLeftInAFileThatWasRenamedSince` and `saysWhereToCutAFileThatWasMovedOutOfReachAfterACrash`.
