@@ -1,8 +1,8 @@
 package clickledger.client;
 
-import clickledger.client.http.NotSentException;
 import clickledger.client.http.ApiRequest;
 import clickledger.client.http.Nodes;
+import clickledger.client.http.NotSentException;
 import clickledger.client.http.Response;
 import clickledger.client.http.UnreachableException;
 import org.jspecify.annotations.Nullable;

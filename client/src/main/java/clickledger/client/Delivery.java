@@ -1,8 +1,8 @@
 package clickledger.client;
 
-import clickledger.client.http.NoAnswerException;
 import clickledger.client.Outcome.Status;
 import clickledger.client.http.ApiRequest;
+import clickledger.client.http.NoAnswerException;
 import clickledger.client.http.Nodes;
 import clickledger.client.http.Response;
 import java.time.Duration;
@@ -58,7 +58,8 @@ final class Delivery extends Retried<BatchResult> {
         }
         if (failure instanceof NoAnswerException) {
             // The link may be too slow for this batch, so it gets all the time that a node would give it.
-            answerTimeout = FIRST_ANSWER_TIMEOUT.plus(SLOWEST_START).plusMillis(batch.body.length / SLOWEST_BYTES_PER_MS);
+            answerTimeout =
+                    FIRST_ANSWER_TIMEOUT.plus(SLOWEST_START).plusMillis(batch.body.length / SLOWEST_BYTES_PER_MS);
         }
         int left = 0;
         for (int position : unconfirmed) {

@@ -1,6 +1,5 @@
 package clickledger.client;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A scripted node on a free port of the loopback address. It passes health checks, and records the other requests. */
 final class StubNode implements AutoCloseable {

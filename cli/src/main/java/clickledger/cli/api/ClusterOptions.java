@@ -24,7 +24,8 @@ public final class ClusterOptions {
     @Option(
             names = "--dir",
             paramLabel = "DIR",
-            description = "A local cluster's folder, or the admin folder written by init. It gives URLs, token and CA.")
+            description =
+                    "A local cluster's folder, or the admin folder written by init. It gives URLs and CA, and the token if no other is given.")
     private @Nullable Path directory;
 
     @Option(
@@ -43,10 +44,14 @@ public final class ClusterOptions {
     @Option(names = "--ca", paramLabel = "FILE", description = "The CA certificate to trust for HTTPS, as PEM.")
     private @Nullable Path caFile;
 
-    /** As if given {@code --dir}. */
+    /** A program that has made a cluster for itself has no use for another cluster's token. */
+    private boolean takesTokenVariable = true;
+
+    /** The cluster in this folder, with its admin token. */
     public static ClusterOptions of(Path directory) {
         ClusterOptions options = new ClusterOptions();
         options.directory = directory;
+        options.takesTokenVariable = false;
         return options;
     }
 
@@ -68,9 +73,11 @@ public final class ClusterOptions {
     public ClientOptions client() throws IOException {
         ClientOptions client = ClickLedgerClient.to(urls().toArray(String[]::new));
         Path token = givenOrInDirectory(tokenFile, NewCluster.ADMIN_TOKEN_FILE);
-        String text = token != null ? Files.readString(token) : System.getenv(TOKEN_VARIABLE);
-        if (text != null) {
-            client.token(text.strip());
+        String variable = takesTokenVariable && tokenFile == null ? System.getenv(TOKEN_VARIABLE) : null;
+        if (variable != null && !variable.isBlank()) {
+            client.token(variable.strip());
+        } else if (token != null) {
+            client.token(Files.readString(token).strip());
         }
         Path ca = givenOrInDirectory(caFile, Certificates.AUTHORITY_FILE);
         return ca == null ? client : client.caFile(ca);

@@ -1,9 +1,9 @@
 package clickledger.cli.billing;
 
-import clickledger.server.billing.FeedCursor;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
+import clickledger.server.billing.FeedCursor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package clickledger.cli.billing;
 
-import java.nio.file.DirectoryStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -43,7 +43,10 @@ final class FeedFile implements AutoCloseable {
      * @param writing set for as long as there may be entries past the mark
      */
     record Mark(
-            @Nullable String cursor, long bytes, @Nullable Long checksum, @Nullable Writing writing) {}
+            @Nullable String cursor,
+            long bytes,
+            @Nullable Long checksum,
+            @Nullable Writing writing) {}
 
     /**
      * @param fileKey stays with the file when that is renamed
@@ -144,7 +147,8 @@ final class FeedFile implements AutoCloseable {
     }
 
     private void write(ByteBuffer page) throws IOException {
-        save(new Mark(mark.cursor(), mark.bytes(), mark.checksum(), new Writing(String.valueOf(opened.key), mark.bytes())));
+        save(new Mark(
+                mark.cursor(), mark.bytes(), mark.checksum(), new Writing(String.valueOf(opened.key), mark.bytes())));
         try {
             while (page.hasRemaining()) {
                 opened.writer.write(page);
@@ -170,7 +174,9 @@ final class FeedFile implements AutoCloseable {
             throw new IOException(file + " is not empty, and there is no " + markFile + " to resume it from");
         }
         Writing writing = mark.writing();
-        if (writing != null && size == 0 && (writing.from() > 0 || !writing.fileKey().equals(String.valueOf(opened.key)))) {
+        if (writing != null
+                && size == 0
+                && (writing.from() > 0 || !writing.fileKey().equals(String.valueOf(opened.key)))) {
             cutRenamedFile(writing);
         } else if (size < mark.bytes()) {
             throw new IOException(file + " is shorter than " + markFile + " says; to go on in a new file, "

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvReadFeature;
 import tools.jackson.dataformat.csv.CsvSchema;
@@ -30,20 +31,23 @@ final class CsvRows implements RowSource {
     /** How an export tells a spreadsheet to leave a value as text. */
     private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
 
+    private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
     private static final Pattern SPLIT_NUMBER = Pattern.compile("\\d{1,3};\\d{3}(\\.\\d+)?");
 
     private final BufferedReader text;
     private final WantedFields fields;
     private final char separator;
-    private final long firstHeaderLine;
     private CsvHeader header;
+
+    /** Where the next row starts. */
+    private long line;
 
     private CsvRows(BufferedReader text, WantedFields fields, char separator, CsvHeader header, long headerLine) {
         this.text = text;
         this.fields = fields;
         this.separator = separator;
         this.header = header;
-        this.firstHeaderLine = headerLine;
+        this.line = headerLine + 1;
     }
 
     /** Reads up to the header. */
@@ -80,24 +84,42 @@ final class CsvRows implements RowSource {
 
     @Override
     public void read(Listener listener) throws IOException {
-        long line = firstHeaderLine;
-        try (JsonParser parser = CSV.reader(schema(separator)).createParser(text)) {
+        RowText rest = new RowText(text);
+        while (!readToABrokenRow(rest, listener)) {
+            listener.badRow(
+                    line++,
+                    "a quote (\") is not closed at the end of its value; double the quotes within a value, and put it in quotes");
+            rest.passLines(1);
+            rest.rewind();
+        }
+    }
+
+    /** True if there is none. Otherwise it starts at {@link #line}. */
+    private boolean readToABrokenRow(RowText rest, Listener listener) throws IOException {
+        try (JsonParser parser = CSV.reader(schema(separator)).createParser(rest)) {
             while (parser.nextToken() == JsonToken.START_ARRAY) {
                 List<String> values = new ArrayList<>();
+                long lines = 1;
                 while (parser.nextToken() == JsonToken.VALUE_STRING) {
-                    if (values.isEmpty()) {
-                        line = firstHeaderLine + parser.currentTokenLocation().getLineNr();
-                    }
-                    values.add(parser.getString());
+                    String value = parser.getString();
+                    values.add(value);
+                    lines += CsvGuard.hasLineBreak(value)
+                            ? LINE_BREAK.matcher(value).results().count()
+                            : 0;
                 }
                 if (isHeader(values)) {
                     header = CsvHeader.of(values, fields, line);
                 } else if (!values.stream().allMatch(CsvRows::isEmpty)) {
-                    hand(line, values, listener);
+                    hand(values, listener);
                 }
+                line += lines;
+                rest.passLines(lines);
             }
-        } catch (JacksonException e) {
-            throw new IOException("it can't be read past line " + line + ": " + e.getOriginalMessage(), e);
+            return true;
+        } catch (JacksonIOException e) {
+            throw new IOException("it can't be read past line " + (line - 1) + ": " + e.getOriginalMessage(), e);
+        } catch (JacksonException _) {
+            return false;
         }
     }
 
@@ -121,7 +143,7 @@ final class CsvRows implements RowSource {
         return false;
     }
 
-    private void hand(long line, List<String> values, Listener listener) {
+    private void hand(List<String> values, Listener listener) {
         if (values.stream().anyMatch(this::swallowsRows)) {
             listener.badRow(
                     line,

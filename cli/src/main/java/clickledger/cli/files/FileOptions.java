@@ -27,8 +27,9 @@ public final class FileOptions {
             + " --encoding";
 
     private static final int LOOK_AHEAD_CHARS = 4096;
-    /** An array, or an object that goes on in the next line. */
-    private static final Pattern SPREAD_JSON = Pattern.compile("\\[|\\{(\\V*[,{\\[])?\\h*\\R");
+    /** An array, an object that goes on in the next line, or objects joined in a line that may be too long to hold. */
+    private static final Pattern SPREAD_JSON =
+            Pattern.compile("\\[|\\{(\\V*[,{\\[])?\\h*\\R|\\{\\V*\\R\\s*[^\\s{\\uFEFF]|(?=\\V{4000})\\V*}\\h*\\{");
 
     @Option(
             names = "--zone",
@@ -86,10 +87,14 @@ public final class FileOptions {
         return new JsonRows(text, fields, !SPREAD_JSON.matcher(start).lookingAt());
     }
 
-    /** From the first character that is not space, with the line's end. It waits for no more, as the rest may be live. */
+    /**
+     * From the first character that is not space, with the line's end. It waits for no more, as the rest may be live,
+     * unless the line leaves an object open: then it adds the next line's first character.
+     */
     private static String peekAtFirstLine(BufferedReader text) throws IOException {
         text.mark(LOOK_AHEAD_CHARS);
         StringBuilder line = new StringBuilder();
+        boolean leftOpen = false;
         for (int read = 0; read < LOOK_AHEAD_CHARS - 1; read++) {
             int next = text.read();
             if (next < 0) {
@@ -100,8 +105,14 @@ public final class FileOptions {
             }
             if (!line.isEmpty() || !Character.isWhitespace(next)) {
                 line.append((char) next);
-                if (next == '\n' || next == '\r') {
+                if (leftOpen && !Character.isWhitespace(next)) {
                     break;
+                }
+                if (!leftOpen && (next == '\n' || next == '\r')) {
+                    leftOpen = line.charAt(0) == '{' && !line.toString().strip().endsWith("}");
+                    if (!leftOpen) {
+                        break;
+                    }
                 }
             }
         }

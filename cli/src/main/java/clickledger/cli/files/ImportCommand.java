@@ -2,14 +2,18 @@ package clickledger.cli.files;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
+import clickledger.client.ApiException;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -49,6 +53,20 @@ public final class ImportCommand implements Callable<Integer> {
         @Override
         public List<String> optionalColumns() {
             return List.of("source", "currency");
+        }
+
+        @Override
+        public void start(ClickLedgerClient client, Output output) throws IOException {
+            try {
+                client.request("GET", "/v1/whoami", null);
+            } catch (ApiException unanswered) {
+                // A cluster that is away may come back, but a certificate won't mend itself.
+                if (Stream.iterate((Throwable) unanswered, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(SSLException.class::isInstance)) {
+                    throw unanswered;
+                }
+                output.progress("%s; trying on", String.valueOf(unanswered.getMessage()));
+            }
         }
 
         @Override

@@ -4,17 +4,18 @@ import clickledger.server.http.Values;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One row's values, read as people write them. What could mean two things is a {@link BadRow}, never a guess. */
 record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits) {
-    private static final Pattern WHOLE = Pattern.compile("\\+?\\d+(?:[.,]0+)?");
+    private static final Pattern WHOLE = Pattern.compile("\\d+(?:[.,]0+)?");
     private static final Pattern GROUPED =
             Pattern.compile("[1-9]\\d{0,2}([,.'’\\h])\\d{3}(?:\\1\\d{3})*(?:(?!\\1)[.,]0+)?");
 
     /** 250.000 is a quarter of a million in Berlin, and 250 in London. */
-    private static final Pattern ONE_MARK = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+    private static final Pattern ONE_MARK = Pattern.compile("(?!0+[.,]0+$)\\d{1,3}[.,]\\d{3}");
 
     /** From here on, floating point has gaps between whole numbers. */
     private static final long FIRST_INEXACT = 1L << 53;
@@ -45,16 +46,16 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
 
     long wholeNumber(String field) {
         String text = text(field);
-        if (ONE_MARK.matcher(text).matches() && !(commaGroupsDigits && text.contains(","))) {
+        String unsigned = text.startsWith("+") ? text.substring(1) : text;
+        Matcher grouped = GROUPED.matcher(unsigned);
+        if (ONE_MARK.matcher(unsigned).matches() && !(commaGroupsDigits && text.contains(",") && grouped.matches())) {
             throw new BadRow(field + " " + Values.quote(text) + " may have decimals or thousands; write only digits");
         }
         String digits;
-        if (GROUPED.matcher(text).matches()) {
-            char mark =
-                    text.charAt(text.length() - text.replaceFirst("^\\d+", "").length());
-            digits = text.replace(String.valueOf(mark), "");
-        } else if (WHOLE.matcher(text).matches()) {
-            digits = text;
+        if (grouped.matches()) {
+            digits = unsigned.replace(grouped.group(1), "");
+        } else if (WHOLE.matcher(unsigned).matches()) {
+            digits = unsigned;
         } else {
             throw new BadRow(field + " " + Values.quote(text) + " is not a whole number written in full");
         }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -15,7 +16,7 @@ import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * JSON objects, alone or in arrays. Only if they are one a line does broken JSON spare the rows after it. A number is
+ * JSON objects, alone or in arrays. Only if none goes past its line does broken JSON spare the rows after it. A number is
  * handed on as it was written, so that one that has been through floating point still shows it.
  */
 record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) implements RowSource {
@@ -44,14 +45,8 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
             // Files that were joined each bring their byte order mark.
             try (JsonParser parser =
                     JsonMapper.shared().createParser(json.startsWith("\uFEFF") ? json.substring(1) : json)) {
-                if (parser.nextToken() != null) {
-                    List<Property> row = readObject(parser);
-                    if (parser.nextToken() == null) {
-                        hand(line, row, listener);
-                    } else {
-                        listener.badRow(line, "it is not one whole JSON object: another value follows the first");
-                    }
-                }
+                long number = line;
+                readValues(parser, () -> number, listener);
             } catch (JacksonException e) {
                 listener.badRow(line, "it is not one whole JSON object: " + describe(e));
             }
@@ -61,16 +56,31 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
     private void readStream(Listener listener) throws IOException {
         JsonParser parser = JsonMapper.shared().createParser(text);
         try (parser) {
-            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-                boolean outerArray = token == JsonToken.START_ARRAY
-                        && parser.streamReadContext().getNestingDepth() == 1;
-                if (!outerArray && token != JsonToken.END_ARRAY) {
-                    hand(parser.currentTokenLocation().getLineNr(), readObject(parser), listener);
-                }
-            }
+            readValues(parser, () -> parser.currentTokenLocation().getLineNr(), listener);
         } catch (JacksonException e) {
             throw new IOException(
                     "it is not valid JSON at line " + parser.currentLocation().getLineNr() + ": " + describe(e), e);
+        }
+    }
+
+    private void readValues(JsonParser parser, LongSupplier lineOfToken, Listener listener) {
+        for (JsonToken token = parser.nextToken(); token != null; ) {
+            boolean outerArray =
+                    token == JsonToken.START_ARRAY && parser.streamReadContext().getNestingDepth() == 1;
+            if (outerArray || token == JsonToken.END_ARRAY) {
+                token = parser.nextToken();
+                continue;
+            }
+            long line = lineOfToken.getAsLong();
+            List<Property> row = readObject(parser);
+            if (oneALine) {
+                // What follows on its line must be sound, or a stray brace may have cut it short.
+                token = parser.nextToken();
+                hand(line, row, listener);
+            } else {
+                hand(line, row, listener);
+                token = parser.nextToken();
+            }
         }
     }
 

@@ -32,7 +32,8 @@ final class Times {
             .appendPattern("][ ][XXX][XX][X]")
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
-    private static final Pattern EPOCH = Pattern.compile("(\\d{1,18})([.,]\\d+)?");
+    private static final Pattern EPOCH = Pattern.compile("(\\d+)([.,]\\d+)?");
+    private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d+)?[eE]\\+?\\d+");
     private static final Pattern UTC = Pattern.compile(" ?(UTC|GMT)$");
     private static final List<DateTimeFormatter> ZONE_NAMES = List.of(
             DateTimeFormatter.ofPattern("z", Locale.ENGLISH), DateTimeFormatter.ofPattern("zzzz", Locale.ENGLISH));
@@ -54,7 +55,11 @@ final class Times {
         try {
             Matcher epoch = EPOCH.matcher(text);
             if (format == YEAR_FIRST && epoch.matches()) {
-                return Instant.ofEpochMilli(Values.epochMs(field, Long.parseLong(epoch.group(1))));
+                return Instant.ofEpochMilli(Values.timeMs(field, epoch.group(1)));
+            }
+            if (EXPONENT.matcher(text).matches()) {
+                throw new BadRow(field + " " + Values.quote(text)
+                        + " was rounded by a spreadsheet or another program; keep that column as text");
             }
             String spelt = format == YEAR_FIRST
                     ? Values.withoutExcessDigits(UTC.matcher(text).replaceFirst("Z"))

@@ -28,7 +28,7 @@ final class Upload<T> {
         List<String> optionalColumns();
 
         /** Called before the first row, unless this is a dry run. */
-        default void start(ClickLedgerClient client) throws IOException {}
+        void start(ClickLedgerClient client, Output output) throws IOException;
 
         T item(InputRow row, Path file);
 
@@ -66,7 +66,7 @@ final class Upload<T> {
         try (ClickLedgerClient client =
                 options.isDryRun() ? null : cluster.client().strictOrder().open()) {
             if (client != null) {
-                kind.start(client);
+                kind.start(client, output);
             }
             for (Path file : files) {
                 send(file, client);

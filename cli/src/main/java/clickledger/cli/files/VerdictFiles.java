@@ -57,7 +57,7 @@ public record VerdictFiles(
         }
 
         @Override
-        public void start(ClickLedgerClient client) throws IOException {
+        public void start(ClickLedgerClient client, Output output) throws IOException {
             author = client.get("/v1/whoami").required("name").asString();
         }
 

@@ -58,6 +58,13 @@ class FileReadingTest {
                 "click_id\tadvertiser_id\tad_id\tevent_time\tcost_micros\tsource\r"
                         + "c1\t17\t9007199254740993\t2027/1/5 12:00:03.000 UTC\t1 250 000\tCafé\r",
                 "\n" + CLICK,
+                HEADER + "c1,+17,9007199254740993,1799150403000,\"+1,250,000\",Café",
+                """
+                { "click_id": "c1"
+                , "advertiser_id": 17, "ad_id": 9007199254740993, "source": "Café"
+                , "event_time": "2027-01-05T12:00:03Z", "cost_micros": 1250000
+                }
+                """,
                 "[\n" + CLICK + "]",
                 HEADER + "=\"c1\",17,=\"9007199254740993\",2027-01-05T12:00:03.000999999999Z,1250000,Café",
                 "cost_micros,note\n\n" + HEADER + "source,cost_micros,event_time,ad_id,advertiser_id,click_id\n"
@@ -83,6 +90,12 @@ class FileReadingTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             c,1,1,2027-01-05T12:00:03Z,250.000      | cost_micros '250.000' may have decimals or thousands
+            c,1,1,2027-01-05T12:00:03Z,+250.000,    | cost_micros '+250.000' may have decimals or thousands
+            c,1,1,2027-01-05T12:00:03Z,025.000,     | cost_micros '025.000' may have decimals or thousands
+            c,1,1,1799150403000,1,"Best" deals      | a quote (") is not closed at the end of its value
+            c,1,1,1799150403000,1,"Best deals       | a quote (") is not closed at the end of its value
+            c,1,1,1799150403000000000,1,            | looks like epoch microseconds or nanoseconds
+            c,1,1,1.79915E+12,1,                    | event_time '1.79915E+12' was rounded
             c,1,1,2027-01-05T12:00:03Z,0.25         | cost_micros '0.25' is not a whole number
             c,1,9.0072E+15,2027-01-05T12:00:03Z,1   | ad_id '9.0072E+15' is not a whole number written in full
             c,9223372036854775808,1,1799150403000,1 | is too large
@@ -359,6 +372,51 @@ class FileReadingTest {
         assertThat(out).hasToString(CLICK.repeat(2));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 1000})
+    void readsObjectsThatAreJoinedOnOneLine(int objects) throws IOException {
+        String joined = CLICK.strip().repeat(objects);
+        assertThat(run("import", joined, UTF_8)).as(err.toString()).isZero();
+        assertThat(run("import", CLICK + joined + "\n[" + CLICK.strip() + "]", UTF_8))
+                .isZero();
+        assertThat(out).hasToString(CLICK.repeat(2 * objects + 2));
+    }
+
+    @Test
+    void anObjectThatAStrayBraceHasCutShortIsNotSent() throws IOException {
+        assertThat(run("void", "{\"click_id\":\"a\"},\"action\":\"retract\"}\n{\"click_id\":\"b\"}", UTF_8))
+                .isEqualTo(1);
+        assertThat(printed("click_id")).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\r"})
+    void eachRowWithABrokenQuoteIsNamedAndNoOtherIsLost(String lineEnd) throws IOException {
+        List<String> good = List.of("pub-88", "\"a, \"\"b\"\"\"", "\"two" + lineEnd + "lines\"", "27\" screen");
+        List<String> broken = List.of("\"Best\" deals", "\"red shoes", "\"\"x");
+        Random random = new Random(5);
+        StringBuilder rows = new StringBuilder(HEADER.strip() + lineEnd);
+        List<String> ids = new ArrayList<>();
+        List<String> places = new ArrayList<>();
+        for (int row = 0, line = 2; row < 5000; row++, line++) {
+            boolean bad = random.nextInt(20) == 0 || row == 4990;
+            String source = row > 4990 ? "pub" : row == 4990 ? broken.get(1) : oneOf(random, bad ? broken : good);
+            rows.append("click-" + row + ",1,1,1799150403000,1," + source + lineEnd);
+            if (bad && row <= 4990) {
+                places.add("rows.txt:" + line + ": a quote");
+            } else {
+                ids.add("click-" + row);
+            }
+            boolean blankFollows = random.nextInt(10) == 0;
+            rows.append(blankFollows ? lineEnd : "");
+            line += (blankFollows ? 1 : 0) + (source.contains(lineEnd) ? 1 : 0);
+        }
+
+        assertThat(run("import", rows.toString(), UTF_8)).isEqualTo(1);
+        assertThat(printed("click_id")).isEqualTo(ids);
+        assertThat(err.toString()).containsSubsequence(places);
+    }
+
     @Test
     void takesAPatternAndAZoneButNoTimeThatCameTwice() throws IOException {
         String rows = "click_id;event_time\na;05.01.2027 13:00\nb;31.10.2027 02:30\n";
@@ -386,6 +444,10 @@ class FileReadingTest {
     void refusesAFileWithoutTheColumns(String content, String problem) throws IOException {
         assertThat(run("import", content, UTF_8)).isEqualTo(1);
         assertThat(err.toString()).contains("rows.txt: ", problem).hasLineCount(1);
+    }
+
+    private static String oneOf(Random random, List<String> texts) {
+        return texts.get(random.nextInt(texts.size()));
     }
 
     private static String joined(Random random, String[] usual, String[] rare) {

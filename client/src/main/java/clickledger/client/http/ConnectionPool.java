@@ -1,6 +1,5 @@
 package clickledger.client.http;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
@@ -21,6 +20,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Connections to one node, each carrying one request at a time. All state belongs to one event loop. */

@@ -1,6 +1,5 @@
 package clickledger.client.http;
 
-import java.util.function.Consumer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -67,12 +67,14 @@ public final class Connector {
                         loop);
     }
 
-    private CompletableFuture<Opened> connectToAny(BaseUrl url, List<InetAddress> addresses, EventLoop loop, Consumer<InetAddress> trying) {
+    private CompletableFuture<Opened> connectToAny(
+            BaseUrl url, List<InetAddress> addresses, EventLoop loop, Consumer<InetAddress> trying) {
         trying.accept(addresses.getFirst());
         CompletableFuture<Opened> first = connectTo(url, addresses.getFirst(), loop);
         return addresses.size() == 1
                 ? first
-                : first.exceptionallyCompose(_ -> connectToAny(url, addresses.subList(1, addresses.size()), loop, trying));
+                : first.exceptionallyCompose(
+                        _ -> connectToAny(url, addresses.subList(1, addresses.size()), loop, trying));
     }
 
     private CompletableFuture<Opened> connectTo(BaseUrl url, InetAddress address, EventLoop loop) {

@@ -1,11 +1,10 @@
 package clickledger.client.http;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's connections and health.
@@ -134,12 +133,11 @@ final class NodeEndpoint {
             } else if (isSilentSince(check)) {
                 healthy = false;
                 // A refusal, unlike silence, is no fault of a slow link.
-                missed = failure instanceof NoAnswerException
-                        ? check
-                        : new Check(askedNs, askedNs + LONGEST_CHECK_NS);
+                missed = failure instanceof NoAnswerException ? check : new Check(askedNs, askedNs + LONGEST_CHECK_NS);
             }
             // On a slow link the checks get longer, until a sound node passes them.
-            checkTimeout = Duration.ofNanos(Math.max(stallTimeout.toNanos(), Math.min(2 * check.tookNs(), LONGEST_CHECK_NS)));
+            checkTimeout =
+                    Duration.ofNanos(Math.max(stallTimeout.toNanos(), Math.min(2 * check.tookNs(), LONGEST_CHECK_NS)));
             checking = false;
         });
         checks.send(healthCheck(checkTimeout), answer);

@@ -1,6 +1,5 @@
 package clickledger.client.http;
 
-import java.util.concurrent.RejectedExecutionException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoop;
@@ -12,6 +11,7 @@ import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -40,7 +40,8 @@ public final class Nodes implements AutoCloseable {
         nodes = urls.stream()
                 .map(url -> {
                     Addresses addresses = new Addresses(url.host());
-                    return new NodeEndpoint(addresses,
+                    return new NodeEndpoint(
+                            addresses,
                             each.stream()
                                     .map(loop -> new ConnectionPool(url, addresses, loop, connector, min, max))
                                     .toList(),
@@ -48,9 +49,9 @@ public final class Nodes implements AutoCloseable {
                             limits.stallTimeout);
                 })
                 .toList();
-            each.getFirst()
-                    .scheduleWithFixedDelay(this::watch, WATCH_INTERVAL_MS, WATCH_INTERVAL_MS, MILLISECONDS)
-                    .addListener(Nodes::reportFailure);
+        each.getFirst()
+                .scheduleWithFixedDelay(this::watch, WATCH_INTERVAL_MS, WATCH_INTERVAL_MS, MILLISECONDS)
+                .addListener(Nodes::reportFailure);
     }
 
     public int size() {
@@ -66,7 +67,9 @@ public final class Nodes implements AutoCloseable {
     public CompletableFuture<Response> send(ApiRequest request, Duration patience) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
         Future<?> timer = loops.schedule(
-                () -> answer.completeExceptionally(new NoAnswerException("no node answered in time")), patience.toMillis(), MILLISECONDS);
+                () -> answer.completeExceptionally(new NoAnswerException("no node answered in time")),
+                patience.toMillis(),
+                MILLISECONDS);
         Callbacks.whenDone(answer, (_, _) -> timer.cancel(false));
         if (request.body().length == 0) {
             route(request, answer);

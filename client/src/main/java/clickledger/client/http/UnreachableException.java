@@ -1,7 +1,5 @@
 package clickledger.client.http;
 
-import java.io.IOException;
-
 /** No connection could be made, so the request was certainly not received. */
 public final class UnreachableException extends NotSentException {
     UnreachableException(BaseUrl url, Throwable cause) {

@@ -57,7 +57,10 @@ public record FeedCursor(String clusterId, int nextShard, List<String> places) {
     /** Whether this shard is to finish its slice before another has its turn. */
     static boolean mustStayAt(int shard, List<String> places) {
         return isWithinSlice(numbersOf(places.get(shard)))
-                && places.stream().filter(place -> isWithinSlice(numbersOf(place))).count() > MAX_WITHIN_SLICES;
+                && places.stream()
+                                .filter(place -> isWithinSlice(numbersOf(place)))
+                                .count()
+                        > MAX_WITHIN_SLICES;
     }
 
     private byte[] pack() {

@@ -1,6 +1,5 @@
 package clickledger.server.billing;
 
-import clickledger.core.io.Cursors;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.replica.ShardId;
@@ -15,7 +14,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

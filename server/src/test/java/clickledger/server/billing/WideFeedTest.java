@@ -62,7 +62,11 @@ class WideFeedTest {
     @Test
     void aShortCursorStaysOneThatTheLastReleaseTakes() {
         start(3);
-        String cursor = cluster.client().get("/v1/feed?limit=1").json().get("next_cursor").asString();
+        String cursor = cluster.client()
+                .get("/v1/feed?limit=1")
+                .json()
+                .get("next_cursor")
+                .asString();
         assertThat(Cursors.decode("FeedCursor", cursor, FeedCursor.class))
                 .contains(new FeedCursor("test", 1, List.of(placeAfter(1), "", "")));
     }
@@ -72,7 +76,8 @@ class WideFeedTest {
         TestClient client = cluster.client();
         for (String cursor = first; ; ) {
             JsonNode page = client.get("/v1/feed?limit=23&cursor=" + cursor).json();
-            page.required("entries").forEach(entry -> ids.add(entry.get("entry_id").asString()));
+            page.required("entries")
+                    .forEach(entry -> ids.add(entry.get("entry_id").asString()));
             cursor = page.get("next_cursor").asString();
             assertThat(cursor).hasSizeLessThanOrEqualTo(4000);
             if (page.get("caught_up").asBoolean()) {
@@ -83,14 +88,26 @@ class WideFeedTest {
 
     private void start(int shards) {
         ClusterSpec spec = new ClusterSpec(
-                "test", NOW_MS, true, FakeCluster.SPEC.calendar(), "USD", 2, 3, shards, ClusterSpec.Salting.HOT, 1, 1000);
+                "test",
+                NOW_MS,
+                true,
+                FakeCluster.SPEC.calendar(),
+                "USD",
+                2,
+                3,
+                shards,
+                ClusterSpec.Salting.HOT,
+                1,
+                1000);
         cluster = new FakeCluster(HttpLimits.forHeap(1L << 30), List.of(), null, spec);
         cluster.on(EntryReads.ReadFeed.class, WideFeedTest::read);
     }
 
     private static EntryReads.Feed read(ShardId shard, EntryReads.ReadFeed request) {
         String place = request.page().cursor();
-        long[] numbers = place == null ? new long[6] : Cursors.decode(PLACES, place, long[].class).orElseThrow();
+        long[] numbers = place == null
+                ? new long[6]
+                : Cursors.decode(PLACES, place, long[].class).orElseThrow();
         long from = numbers[0] > PUBLISHES ? ENTRIES : numbers[5];
         assertThat(from == 0 || placeAfter(from).equals(place)).isTrue();
         long to = Math.min(ENTRIES, from + request.page().limit());
