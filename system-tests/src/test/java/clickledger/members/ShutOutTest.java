@@ -14,6 +14,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,16 +36,7 @@ class ShutOutTest {
     @Test
     @Timeout(value = 10, unit = TimeUnit.MINUTES)
     void aMachineThatWasReplacedOrRemovedServesNothingAndHarmsNobody(@TempDir Path folder) throws IOException {
-        home = folder.resolve("cluster");
-        port = Ports.free();
-        clickledger(
-                        "init --set shards=1 --set data.dir=data --set memory.heap=512m --set memory.ids=64m --node",
-                        address(1) + "," + address(2) + "," + address(3),
-                        "--out",
-                        home)
-                .succeeded();
-        start("node-1", "node-2", "node-3");
-        awaitHealthy();
+        found(folder, 3);
         stop("node-3");
         eventually()
                 .until(() -> admin("nodes replace 3 " + address(4) + " --no-wait --out " + home.resolve("new-3"))
@@ -72,6 +66,56 @@ class ShutOutTest {
         stopAll();
         start("node-1");
         awaitRefusal(1, "node 1 has been removed");
+    }
+
+    @Test
+    @Timeout(value = 10, unit = TimeUnit.MINUTES)
+    void aCommandThatFailsShutsNobodyOutAndAddsNobody(@TempDir Path folder) throws IOException {
+        found(folder, 4);
+        String before = duties();
+        Path key = home.resolve("admin/ca.key");
+        Path away = Files.move(key, folder.resolve("ca.key"));
+        Command keyless = admin("nodes add " + address(5) + " --no-wait --out " + home.resolve("new"));
+        Files.move(away, key);
+
+        SoftAssertions.assertSoftly(softly -> {
+            softly.assertThat(keyless.err()).contains("ca.key");
+            softly.assertThat(admin("nodes add " + address(2) + " --no-wait --out " + home.resolve("twin"))
+                            .err())
+                    .contains("node 2 has that address");
+            softly.assertThat(admin("nodes remove 4 44 --no-wait").err()).contains("there is no node 44");
+            softly.assertThat(admin("nodes remove 3 4 --no-wait").err()).contains("no node was removed");
+            softly.assertThat(duties()).isEqualTo(before);
+            softly.assertThat(home.resolve("new")).doesNotExist();
+        });
+
+        admin("nodes remove 4 --no-wait").succeeded();
+        admin("nodes wait").succeeded();
+        assertThat(home.resolve("admin/urls")).content().contains(address(3)).doesNotContain(address(4));
+    }
+
+    private void found(Path folder, int nodes) throws IOException {
+        home = folder.resolve("cluster");
+        port = Ports.free();
+        clickledger(
+                        "init --set shards=1 --set data.dir=data --set memory.heap=512m --set memory.ids=64m --node",
+                        IntStream.rangeClosed(1, nodes).mapToObj(this::address).collect(Collectors.joining(",")),
+                        "--out",
+                        home)
+                .succeeded();
+        for (int node = 1; node <= nodes; node++) {
+            start("node-" + node);
+        }
+        awaitHealthy();
+    }
+
+    private String duties() {
+        return admin("nodes list --json")
+                .lastLineAsJson()
+                .get("nodes")
+                .valueStream()
+                .map(node -> node.get("id") + " " + node.get("duty"))
+                .collect(Collectors.joining(", "));
     }
 
     private void start(String... folders) throws IOException {

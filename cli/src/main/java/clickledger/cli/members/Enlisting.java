@@ -21,10 +21,12 @@ import clickledger.server.admin.auth.SeenTokens;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -50,6 +52,7 @@ final class Enlisting {
             if (address == null) {
                 throw new ConfigException("name the new node's host");
             }
+            requireFree(address);
             enlist(NodeProgress.PATH, address, 0);
             return;
         }
@@ -91,9 +94,8 @@ final class Enlisting {
     static void forgetRemoved(ClusterOptions cluster, JsonNode nodes) throws IOException {
         Path directory = cluster.directory().orElse(null);
         List<Member> members = addresses(nodes).members();
-        if (directory != null && AdminFolder.isOne(directory)) {
-            new AdminFolder(directory).writeUrls(members);
-        } else if (directory != null) {
+        updateUrls(cluster, nodes);
+        if (directory != null && !AdminFolder.isOne(directory)) {
             for (LocalNode node : LocalCluster.open(directory).nodes()) {
                 if (members.stream().noneMatch(member -> member.id() == node.id())) {
                     node.retire();
@@ -102,9 +104,42 @@ final class Enlisting {
         }
     }
 
+    static void updateUrls(ClusterOptions cluster, JsonNode nodes) throws IOException {
+        Path directory = cluster.directory().orElse(null);
+        if (directory != null && AdminFolder.isOne(directory)) {
+            new AdminFolder(directory).writeUrls(addresses(nodes).members());
+        }
+    }
+
+    /** The cluster takes the same address again for a retry, which is right only for a node that has never come. */
+    private void requireFree(NodeAddress address) {
+        JsonNode nodes = client.get(NodeProgress.PATH);
+        for (JsonNode node : nodes.get("nodes")) {
+            boolean hasCome = !text(node, "state").equals("down")
+                    || node.get("generation").intValue() > 0
+                    || NodeProgress.replicasOf(node, nodes) > 0;
+            if (hasCome && text(node, "peer_address").equals(address.member(0).peerAddress())) {
+                throw new ConfigException("node " + node.get("id") + " has that address; to give its place to a new"
+                        + " machine, run: clickledger nodes replace " + node.get("id"));
+            }
+        }
+    }
+
+    /** Whatever keeps the folder from being written must show before the cluster is changed. */
+    private static void rehearse(AdminFolder admin, NodeAddress address, Path folder, Map<String, String> settings)
+            throws IOException {
+        try {
+            admin.writeNode(1, address, folder, settings);
+        } finally {
+            if (Files.isDirectory(folder)) {
+                new LocalDisk(Objects.requireNonNull(folder.getParent())).delete(folder.getFileName().toString());
+            }
+        }
+    }
+
     private void enlist(String path, NodeAddress address, int generation) throws IOException {
-        Path out = machine.out;
-        if (out == null || Files.exists(out)) {
+        Path out = machine.out == null ? null : machine.out.toAbsolutePath().normalize();
+        if (out == null || !Files.notExists(out, LinkOption.NOFOLLOW_LINKS)) {
             throw new ConfigException("--out must name a new folder for the node's configuration");
         }
         Member planned = address.member(0);
@@ -118,9 +153,10 @@ final class Enlisting {
             request.put("generation", generation);
             settings.put(Setting.NODE_GENERATION.name(), Integer.toString(generation));
         }
+        AdminFolder admin = new AdminFolder(directory);
+        rehearse(admin, address, out, settings);
         JsonNode nodes = client.postRepeatable(path, request);
         int id = idAt(nodes, planned.url());
-        AdminFolder admin = new AdminFolder(directory);
         admin.writeNode(id, address, out, settings);
         RosterCopy.write(out, addresses(nodes));
         SeenTokens.forget(new LocalDisk(out));

@@ -48,10 +48,6 @@ final class NodeProgress {
         output.report(nodes, _ -> {
             output.line(ROW, "id", "url", "zone", "duty", "state", "replicas");
             for (JsonNode node : nodes.get("nodes")) {
-                long replicas = nodes.get("shards")
-                        .valueStream()
-                        .filter(shard -> shard.get("voters").valueStream().anyMatch(node.get("id")::equals))
-                        .count();
                 output.line(
                         ROW,
                         node.get("id"),
@@ -59,7 +55,7 @@ final class NodeProgress {
                         text(node, "zone"),
                         text(node, "duty"),
                         text(node, "state"),
-                        replicas);
+                        replicasOf(node, nodes));
             }
             for (JsonNode shard : moving(nodes)) {
                 output.line(
@@ -67,6 +63,13 @@ final class NodeProgress {
                         text(shard, "shard"), shard.get("voters"), shard.get("target"));
             }
         });
+    }
+
+    static long replicasOf(JsonNode node, JsonNode nodes) {
+        return nodes.get("shards")
+                .valueStream()
+                .filter(shard -> shard.get("voters").valueStream().anyMatch(node.get("id")::equals))
+                .count();
     }
 
     static String text(JsonNode object, String field) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,7 +56,7 @@ public final class NodesCommand {
 
     @Command(name = "wait", description = "Show the progress until every replica is where it ought to be.")
     void await(@Mixin Common common) throws IOException {
-        run(common, _ -> {});
+        Enlisting.updateUrls(common.cluster, run(common, _ -> {}));
     }
 
     @Command(name = "add", description = "Add a node and write its configuration. A local cluster starts it too.")
@@ -103,11 +104,7 @@ public final class NodesCommand {
     @Command(name = "remove", description = "Drain nodes, up or down, and then drop them from the cluster.")
     void remove(@Parameters(arity = "1..*", paramLabel = "ID", description = ID) int[] ids, @Mixin Common common)
             throws IOException {
-        JsonNode result = run(common, client -> {
-            for (int id : ids) {
-                assign(client, id, "leaving");
-            }
-        });
+        JsonNode result = run(common, client -> Removal.of(IntStream.of(ids).boxed().toList(), client.get(NodeProgress.PATH), id -> assign(client, id, "leaving"), common.output));
         Enlisting.forgetRemoved(common.cluster, result);
     }
 
