@@ -110,6 +110,21 @@ class SickNodeTest {
         assertThat(replica.serving()).isTrue();
     }
 
+    @Test
+    void onlyAClockThatDiffersIsCalledWrong() {
+        found(3);
+        Node node = world.node(3);
+        node.crash();
+        node.start();
+        assertThat(scheduler.runUntil(() -> !node.report().clockAgrees(), 5000)).isFalse();
+
+        node.skewClock(5000);
+        scheduler.runFor(2000);
+        assertThat(world.nodes())
+                .filteredOn(each -> !each.report().clockAgrees())
+                .containsExactly(node);
+    }
+
     private void found(int nodes) {
         world = Product.worldOfLists(scheduler, nodes, NumberList::new);
         new Inspector(world).ask(SHARD, new NumberList.Add(added++, 0));

@@ -132,7 +132,8 @@ final class Enlisting {
             admin.writeNode(1, address, folder, settings);
         } finally {
             if (Files.isDirectory(folder)) {
-                new LocalDisk(Objects.requireNonNull(folder.getParent())).delete(folder.getFileName().toString());
+                new LocalDisk(Objects.requireNonNull(folder.getParent()))
+                        .delete(folder.getFileName().toString());
             }
         }
     }

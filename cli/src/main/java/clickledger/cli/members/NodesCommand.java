@@ -104,7 +104,13 @@ public final class NodesCommand {
     @Command(name = "remove", description = "Drain nodes, up or down, and then drop them from the cluster.")
     void remove(@Parameters(arity = "1..*", paramLabel = "ID", description = ID) int[] ids, @Mixin Common common)
             throws IOException {
-        JsonNode result = run(common, client -> Removal.of(IntStream.of(ids).boxed().toList(), client.get(NodeProgress.PATH), id -> assign(client, id, "leaving"), common.output));
+        JsonNode result = run(
+                common,
+                client -> Removal.of(
+                        IntStream.of(ids).boxed().toList(),
+                        client.get(NodeProgress.PATH),
+                        id -> assign(client, id, "leaving"),
+                        common.output));
         Enlisting.forgetRemoved(common.cluster, result);
     }
 

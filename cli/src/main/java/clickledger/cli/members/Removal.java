@@ -29,7 +29,8 @@ final class Removal {
                 .map(node -> node.get("id").intValue())
                 .toList();
         // An id that is not listed goes first: it has left already, or it is a mistake and is refused.
-        for (int id : ids.stream().sorted(Comparator.comparing(listed::contains)).toList()) {
+        for (int id :
+                ids.stream().sorted(Comparator.comparing(listed::contains)).toList()) {
             leave.accept(id);
             if (listed.contains(id)) {
                 output.progress("node %d is leaving", id);

@@ -223,7 +223,7 @@ public final class RaftHost implements ReplicaHost {
         return services.incidents()
                 .report(
                         services.space(),
-                        peers.trustedNowMs(heard).isPresent(),
+                        peers.clock().agreesWithThoseRead(heard),
                         services.mends().all(),
                         keepers.values().stream()
                                 .flatMap(keeper -> keeper.trust.halt().stream())

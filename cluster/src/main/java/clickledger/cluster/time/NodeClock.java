@@ -135,18 +135,31 @@ public final class NodeClock {
 
     /** The cluster time, if this node has it, and its wall clock is within 2 s of a majority of the voters'. */
     public synchronized OptionalLong trustedNowMs(List<Integer> voters) {
-        long wallMs = around.wallMs().getAsLong();
         long elapsedMs = elapsedMs();
+        return state == State.RUNNING && agreesWithMost(voters, elapsedMs)
+                ? OptionalLong.of(elapsedMs + offsetMs)
+                : OptionalLong.empty();
+    }
+
+    /** Whether its wall clock is within 2 s of most of those that it has read lately on these nodes. One unread shows nothing. */
+    public synchronized boolean agreesWithThoseRead(List<Integer> nodes) {
+        long elapsedMs = elapsedMs();
+        List<Integer> read = nodes.stream()
+                .filter(node -> node == around.self() || peers.wallMs(node, elapsedMs) != null)
+                .toList();
+        return read.isEmpty() || agreesWithMost(read, elapsedMs);
+    }
+
+    private boolean agreesWithMost(List<Integer> nodes, long elapsedMs) {
+        long wallMs = around.wallMs().getAsLong();
         int agreeing = 0;
-        for (int node : voters) {
+        for (int node : nodes) {
             Long theirsMs = peers.wallMs(node, elapsedMs);
             if (node == around.self() || (theirsMs != null && Math.abs(theirsMs - wallMs) <= TOLERANCE_MS)) {
                 agreeing++;
             }
         }
-        return state == State.RUNNING && agreeing > voters.size() / 2
-                ? OptionalLong.of(elapsedMs + offsetMs)
-                : OptionalLong.empty();
+        return agreeing > nodes.size() / 2;
     }
 
     /** How far the cluster time is behind this node's wall clock; 0 if that is 2 s or less. */
