@@ -172,7 +172,11 @@ export function slotName(slot, step) {
 
 /** @param {Slot} slot */
 export function slotBadges(slot) {
-  return [slot.revised && badge("revised", "warn"), !slot.complete && badge("still counting")];
+  return [
+    slot.isPart && badge("in part"),
+    slot.revised && badge("revised", "warn"),
+    !slot.complete && badge("still counting"),
+  ];
 }
 
 /**

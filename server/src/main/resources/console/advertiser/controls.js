@@ -1,8 +1,9 @@
 // @ts-check
 import { changed, go } from "../lib/address.js";
 import { h } from "../lib/dom.js";
-import { form, idField, timeField, typedTime } from "../ui/forms.js";
+import { form, idField } from "../ui/forms.js";
 import { segments } from "../ui/parts.js";
+import { timeField } from "../ui/time-field.js";
 import { PRESETS, presetOf, stepsOf } from "./range.js";
 
 /**
@@ -45,20 +46,13 @@ export function controls(visit) {
 /** @param {Visit} visit */
 function filterForm(visit) {
   const { query } = visit;
-  const fields = [
-    timeField("From", "from", query.from),
-    timeField("To", "to", query.to),
-    idField("Only this ad", "ad", { value: query.ad }),
-    timeField("As of the watermark", "as_of", query.as_of, { step: 0.001 }),
-  ];
+  const from = timeField("From", "from", query.from);
+  const to = timeField("To", "to", query.to);
+  const asOf = timeField("As of the watermark", "as_of", query.as_of, { step: 0.001 });
+  const fields = [from.element, to.element, idField("Only this ad", "ad", { value: query.ad }), asOf.element];
   return form("Show", fields, (values) => {
     if (!values.from !== !values.to) throw new Error("Give both ends of the range, or neither.");
-    const changes = {
-      from: typedTime(values.from),
-      to: typedTime(values.to),
-      ad: values.ad,
-      as_of: typedTime(values.as_of),
-    };
+    const changes = { from: from.time(), to: to.time(), ad: values.ad, as_of: asOf.time() };
     // Throws if the range can't be drawn, while the form is still there to say so.
     stepsOf({ ...query, ...changes });
     go(changed(visit, changes));

@@ -18,6 +18,8 @@ import { presetOf, rangeOf, slotsOf, stepsOf } from "./range.js";
 /** @typedef {{range: Range, nowMs: number, counts: Api.Counts, top: Api.Ads | null}} Figures */
 
 const REFRESH_MS = { minute: 2_000, hour: 10_000, day: 30_000 };
+/** Between refreshes the page asks only for the status, to learn soon that it can have none. */
+const STATUS_MS = 2_000;
 const FEW_ROWS = 10;
 const MANY_ADS = 500;
 /** The watermark normally trails the clock by a second or two. */
@@ -34,8 +36,29 @@ export function dashboardPage(visit) {
   const chartCard = card(`By ${step}`, chart.element);
   const body = h("div", { class: "stack" }, summary, chartCard, details);
 
+  /** @type {Figures | undefined} */
+  let shown;
+  /** @type {Figures | undefined} */
+  let latest;
+  let dueMs = 0;
+
+  async function load() {
+    /** @type {Api.Status | null} */
+    const status = asOf ? null : await get("/v1/status", {}, visit.signal);
+    if (!latest || !status?.now || !status.watermark || performance.now() >= dueMs) {
+      latest = undefined;
+      // The present is the cluster's, which may be a manual clock, and never the browser's.
+      const now = asOf || status?.now;
+      if (!now) throw new ApiError(503, "The cluster's time is not known at the moment.");
+      latest = await loadFigures(visit, Date.parse(now));
+      dueMs = performance.now() + REFRESH_MS[step] - STATUS_MS / 2;
+    }
+    return latest;
+  }
+
   /** @param {Figures} figures */
   function render(figures) {
+    shown = figures;
     const slots = slotsOf(figures.range, figures.counts);
     const steps = stepsCard(visit, slots, step);
     fill(summary, freshness(visit, figures), totalTiles(figures));
@@ -51,17 +74,12 @@ export function dashboardPage(visit) {
       trail: ad ? [link(changed(visit, { ad: null }), `All ads of advertiser ${advertiser}`)] : undefined,
       actions: [
         showsInvoices && h("a", { class: "button", href: href(path`/advertisers/${advertiser}/invoices`) }, "Invoices"),
-        !ad && action("Ads as CSV", () => downloadCsv(visit, "ads", path`/v1/advertisers/${advertiser}/ads`)),
-        action("Counts as CSV", () => downloadCsv(visit, `counts-by-${step}`, countsPath(visit), { step })),
+        !ad && action("Ads as CSV", () => downloadCsv(visit, shown, "ads", path`/v1/advertisers/${advertiser}/ads`)),
+        action("Counts as CSV", () => downloadCsv(visit, shown, `counts-by-${step}`, countsPath(visit), { step })),
       ],
     }),
     controls(visit),
-    loaded(
-      visit.signal,
-      () => loadFigures(visit),
-      render,
-      () => (asOf ? null : REFRESH_MS[step]),
-    ),
+    loaded(visit.signal, load, render, () => (asOf ? null : STATUS_MS)),
   ];
 }
 
@@ -71,26 +89,16 @@ function countsPath({ values: [advertiser], query: { ad } }) {
 }
 
 /**
- * The present is the cluster's, which may be a manual clock, and never the browser's.
  * @param {Visit} visit
- */
-async function presentMs({ query, signal }) {
-  const now = query.as_of ?? /** @type {Api.Status} */ (await get("/v1/status", {}, signal)).now;
-  if (!now) throw new ApiError(503, "The cluster's time is not known at the moment.");
-  return Date.parse(now);
-}
-
-/**
- * @param {Visit} visit
+ * @param {number} nowMs
  * @returns {Promise<Figures>}
  */
-async function loadFigures(visit) {
+async function loadFigures(visit, nowMs) {
   const {
     values: [advertiser],
     query,
     signal,
   } = visit;
-  const nowMs = await presentMs(visit);
   const range = rangeOf(query, nowMs);
   const ends = { from: iso(range.fromMs), to: iso(range.toMs) };
   /** @type {Api.Counts} */
@@ -102,19 +110,41 @@ async function loadFigures(visit) {
 }
 
 /**
+ * Saves the range that is shown, at the watermark that is shown.
  * @param {Visit} visit
+ * @param {Figures | undefined} shown
  * @param {string} what begins the file's name
  * @param {string} jsonPath
  * @param {Query} [more] what only this list takes
  */
-async function downloadCsv(visit, what, jsonPath, more) {
-  const {
-    values: [advertiser],
-    query,
-  } = visit;
-  const { fromMs, toMs } = rangeOf(query, await presentMs(visit));
-  const name = [what, advertiser, query.ad, formatDay(fromMs)].filter(Boolean).join("-");
-  await download(`${jsonPath}.csv`, { from: iso(fromMs), to: iso(toMs), as_of: query.as_of, ...more }, `${name}.csv`);
+async function downloadCsv({ values: [advertiser], query }, shown, what, jsonPath, more) {
+  if (!shown) throw new Error("The figures have not been loaded yet.");
+  const { range, counts } = shown;
+  const name = [what, advertiser, query.ad, formatDay(range.fromMs)].filter(Boolean).join("-");
+  const asked = { from: iso(range.fromMs), to: iso(range.toMs), as_of: counts.watermark, ...more };
+  const file = await download(`${jsonPath}.csv`, asked, `${name}.csv`);
+  // While a click shard is away the figures move on under one watermark, and only the last of them can be read.
+  const [saved, seen] = [totalsOfCsv(await file.text()), sum(counts.windows)];
+  const isSame = saved.clicks === seen.clicks && saved.voided === seen.voided && saved.cost_micros === seen.cost_micros;
+  return isSame
+    ? null
+    : notice("warn", "The file has later figures than were shown: more came in while the watermark stood still.");
+}
+
+/** @param {string} csv of counts or ads, which quotes no figure */
+function totalsOfCsv(csv) {
+  const rows = csv
+    .trim()
+    .split("\r\n")
+    .slice(1)
+    .map((line) => line.split(","));
+  return sum(
+    rows.map(([, , voided, clicks, cost]) => ({
+      clicks: Number(clicks),
+      voided: Number(voided),
+      cost_micros: BigInt(cost),
+    })),
+  );
 }
 
 /**
@@ -125,7 +155,7 @@ async function downloadCsv(visit, what, jsonPath, more) {
  */
 function closerAddress(visit, slot, step) {
   const { ad } = visit.query;
-  if (ad && step === "minute") return windowAddress(visit.values[0], ad, slot.startMs);
+  if (ad && step === "minute") return windowAddress(visit.values[0], ad, slot.startMs, visit.query.as_of);
   return changed(visit, {
     from: iso(slot.startMs),
     to: iso(slot.endMs),
@@ -159,7 +189,12 @@ function freshness(visit, { range, nowMs, counts }) {
     "p",
     { class: "freshness" },
     state,
-    muted([shown, "Includes every click received before the watermark, ", watermark, "."]),
+    muted([
+      shown,
+      "Includes every click received before the watermark, ",
+      watermark,
+      `. Refreshed every ${REFRESH_MS[range.step] / 1000} s.`,
+    ]),
   );
 }
 

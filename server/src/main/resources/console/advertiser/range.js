@@ -3,7 +3,7 @@
 import { DAY_MS, HOUR_MS, MINUTE_MS, endOf, startOf } from "../lib/time.js";
 
 /** @typedef {{fromMs: number, toMs: number, step: Api.Step}} Range */
-/** @typedef {{startMs: number, endMs: number, totals: Api.Totals | null, revised: boolean, complete: boolean}} Slot `totals` is null while nothing is known */
+/** @typedef {{startMs: number, endMs: number, totals: Api.Totals | null, revised: boolean, complete: boolean, isPart: boolean}} Slot `totals` is null while nothing is known, and `isPart` tells that an end of the range cuts the step */
 
 export const PRESETS = new Map([
   ["1h", HOUR_MS],
@@ -55,7 +55,7 @@ export function stepsOf(query) {
 }
 
 /**
- * The range, widened to whole steps.
+ * A preset is widened to whole steps. Fixed ends are kept to the minute, so they may cut the first step and the last.
  * @param {Visit["query"]} query
  * @param {number} nowMs
  * @returns {Range}
@@ -66,7 +66,8 @@ export function rangeOf(query, nowMs) {
   const [fromMs, toMs] = presetOf(query)
     ? [nowMs - span, nowMs + span * ROOM_AHEAD]
     : [Date.parse(query.from ?? ""), Date.parse(query.to ?? "")];
-  return { fromMs: startOf(fromMs, step), toMs: endOf(startOf(toMs - 1, step), step), step };
+  const unit = presetOf(query) ? step : "minute";
+  return { fromMs: startOf(fromMs, unit), toMs: endOf(startOf(toMs - 1, unit), unit), step };
 }
 
 /**
@@ -78,12 +79,13 @@ export function slotsOf({ fromMs, toMs, step }, counts) {
   const watermarkMs = Date.parse(counts.watermark);
   const windows = new Map(counts.windows.map((window) => [Date.parse(window.start), window]));
   const starts = new Set(windows.keys());
-  for (let startMs = fromMs; startMs < toMs; startMs = endOf(startMs, step)) starts.add(startMs);
+  for (let startMs = startOf(fromMs, step); startMs < toMs; startMs = endOf(startMs, step)) starts.add(startMs);
   return [...starts]
     .sort((a, b) => a - b)
     .map(
-      /** @returns {Slot} */ (startMs, index, sorted) => {
-        const window = windows.get(startMs);
+      /** @returns {Slot} */ (stepStartMs, index, sorted) => {
+        const window = windows.get(stepStartMs);
+        const startMs = Math.max(stepStartMs, fromMs);
         const endMs = sorted[index + 1] ?? toMs;
         const totals = window ?? (startMs < watermarkMs ? { clicks: 0, voided: 0, cost_micros: 0n } : null);
         return {
@@ -92,6 +94,7 @@ export function slotsOf({ fromMs, toMs, step }, counts) {
           totals,
           revised: window?.revised ?? false,
           complete: endMs + ON_TIME_MS <= watermarkMs,
+          isPart: startMs > stepStartMs || (endMs === toMs && toMs < endOf(stepStartMs, step)),
         };
       },
     );

@@ -1,46 +1,125 @@
 // @ts-check
 import { go, href } from "../lib/address.js";
 import { get } from "../lib/api.js";
-import { retractButton, voidCard } from "../fraud/verdicts.js";
+import { TOO_OLD_TO_VOID, isOutOfReach, retractButton, voidCard } from "../fraud/verdicts.js";
+import { MAX_AGE_MS, MAX_AHEAD_MS } from "../lib/limits.js";
 import { inCurrency, money } from "../lib/numbers.js";
 import { may } from "../lib/session.js";
-import { formatInstant, formatMinute, formatSecond } from "../lib/time.js";
-import { field, form, timeField, typedTime } from "../ui/forms.js";
-import { adLink, advertiserLink, invoiceLink, periodLink, revisionLink, windowAddress } from "../ui/links.js";
-import { loaded, nullOn } from "../ui/loading.js";
-import { badge, card, empty, facts, given, heading, link, muted } from "../ui/parts.js";
+import { formatInstant, formatMinute, formatSecond, iso } from "../lib/time.js";
+import { field, form } from "../ui/forms.js";
+import {
+  adLink,
+  advertiserLink,
+  clickLink,
+  invoiceLink,
+  periodLink,
+  revisionLink,
+  windowAddress,
+} from "../ui/links.js";
+import { loaded, wordsOn } from "../ui/loading.js";
+import { badge, card, empty, facts, given, heading, link, muted, note } from "../ui/parts.js";
 import { numberColumn, table } from "../ui/table.js";
+import { timeField } from "../ui/time-field.js";
+import { clickOf, isVoidGiven, ownVerdicts } from "./story.js";
 import { reasonBadge, verdictWords } from "./words.js";
 
+const REFRESH_MS = 5_000;
 const UNPUBLISHED_REFRESH_MS = 1_000;
+
+/** @typedef {{verdict: Api.Verdict, isOwn: boolean, isTooOld: boolean}} Row */
+/** @typedef {{story: Api.Story, rows: Row[], isTooOld: boolean}} Found */
 
 /**
  * One click id: its attempts and verdicts, and the way to its invoice.
  * @param {Visit} visit
  */
-export function clickPage({ query: { id, event_time: eventTime }, signal }) {
-  const fields = [
-    field("Click id", "id", { value: id, required: true, maxlength: 128 }),
-    timeField("Event time, if over a day ago", "event_time", eventTime, { step: 0.001 }),
-  ];
-  const query = { click_id: id, event_time: eventTime };
+export function clickPage({ query: { id, event_time: eventTime, received_at: receivedAt }, signal }) {
+  const when = timeField("Event time, if over a day ago", "event_time", eventTime, { step: 0.001 });
+  const fields = [field("Click id", "id", { value: id, required: true, maxlength: 128 }), when.element];
+  const query = { click_id: id, event_time: eventTime || (receivedAt && timeNaming(receivedAt)) };
+  const named = new Map();
+  /** Kept from one refresh to the next, with what is typed in it. @type {HTMLElement | undefined} */
+  let voiding;
+  /** @type {HTMLElement | undefined} */
+  let changes;
+  /** Kept likewise, with their outcomes. @type {Map<string, HTMLElement>} */
+  const buttons = new Map();
 
-  /** @param {Api.Story | null} story */
-  function render(story) {
-    if (!story)
-      return card(
-        "Not found",
-        empty("No attempt or verdict has this id. A click that is over a day old is found only with its event time."),
-      );
-    const click = story.attempts.find(
-      ({ status, event_time }) => status === "accepted" && event_time === story.event_time,
-    );
+  /**
+   * @param {Row} row a void
+   * @param {Api.Attempt} [click]
+   */
+  function retraction({ verdict, isTooOld }, click) {
+    if (isTooOld) return note("Too old to be retracted: over 60 days.");
+    const key = `${click?.event_time} ${verdict.verdict_id}`;
+    if (!buttons.has(key)) buttons.set(key, retractButton(verdict, click, signal));
+    return buttons.get(key);
+  }
+
+  /** @returns {Promise<Found | string>} */
+  async function load() {
+    /** @type {[Api.Story | string, Api.Status]} */
+    const [story, { now }] = await Promise.all([
+      wordsOn(404, get("/v1/clicks", query, signal)),
+      get("/v1/status", {}, signal),
+    ]);
+    if (typeof story === "string") return story;
+    // The page stays with its click, also when that ages or its id is used again.
+    query.event_time = story.event_time ?? query.event_time;
+    const isOwn = await ownVerdicts(story, named, signal);
+    const rows = story.verdicts.map((verdict, index) => ({
+      verdict,
+      isOwn: isOwn[index],
+      isTooOld: isOutOfReach(verdict.received_at, now),
+    }));
+    return { story, rows, isTooOld: story.event_time !== null && isOutOfReach(story.event_time, now) };
+  }
+
+  /** @param {Found | string} found */
+  function render(found) {
+    if (typeof found === "string") return card("Not found", empty(found));
+    const { story, rows, isTooOld } = found;
+    const click = clickOf(story);
+    if (!click) {
+      const waits = (/** @type {Row} */ row) => !query.event_time && row.verdict.status === "pending";
+      return [
+        noClickCard(story, query.event_time),
+        card("Attempts", table(attemptColumns(), story.attempts)),
+        card(
+          "Verdicts",
+          table(
+            verdictColumns(rows, (row) => waits(row) && retraction(row)),
+            rows,
+            "No verdict has this id.",
+          ),
+        ),
+      ];
+    }
+    const [own, others] = [true, false].map((isOwn) => rows.filter((row) => row.isOwn === isOwn));
+    voiding = may("fraud") && !story.void ? (voiding ?? voidCard(click, signal)) : undefined;
+    changes ??= chain(query, signal);
     return [
       clickCard(story, click),
-      click && card("From the click to its invoice", chain(query, signal)),
-      card("Attempts", table(attemptColumns(), story.attempts)),
-      card("Verdicts", table(verdictColumns(story), story.verdicts, "No verdict names this click.")),
-      click && may("fraud") && !story.void && voidCard(click),
+      card("From the click to its invoice", changes),
+      card("Attempts", table(attemptColumns(click), story.attempts)),
+      card(
+        "Verdicts",
+        table(
+          verdictColumns(rows, (row) => story.void && retraction(row, click)),
+          own,
+          "No verdict names this click.",
+        ),
+      ),
+      others.length > 0 &&
+        card(
+          "Other verdicts with this id",
+          note("These are not known to bear on this click. They may name another that has the same id, or none."),
+          table(
+            verdictColumns(rows, () => null),
+            others,
+          ),
+        ),
+      voiding && (isTooOld ? card("Void this click", empty(TOO_OLD_TO_VOID)) : voiding),
     ];
   }
 
@@ -48,20 +127,38 @@ export function clickPage({ query: { id, event_time: eventTime }, signal }) {
     heading("Clicks", { about: "Follow one click from its attempts to its invoice." }),
     card(
       "Look up",
-      form("Look up", fields, (values) =>
-        go(href("/clicks", { id: values.id, event_time: typedTime(values.event_time) })),
-      ),
+      form("Look up", fields, (values) => go(href("/clicks", { id: values.id, event_time: when.time() }))),
     ),
-    id && loaded(signal, () => nullOn(404, get("/v1/clicks", query, signal)), render),
+    id && loaded(signal, load, render, () => REFRESH_MS),
   ];
 }
 
 /**
+ * An event time that names the click of a valid attempt: the middle of those that the attempt can have had. The
+ * attempts of any other click with its id have times outside them, and so are further away.
+ * @param {string} receivedAt
+ */
+function timeNaming(receivedAt) {
+  return iso(Date.parse(receivedAt) + (MAX_AHEAD_MS - MAX_AGE_MS) / 2);
+}
+
+/**
+ * A click that is not found may well have been counted, at another time.
  * @param {Api.Story} story
- * @param {Api.Attempt | undefined} click the attempt that was counted
+ * @param {string | undefined} eventTime
+ */
+function noClickCard(story, eventTime) {
+  const why = eventTime
+    ? "No click near that time: none with this id is within 24 h 5 min of it."
+    : "Not found within the last 24 h 5 min. For an older click, give its event time.";
+  return card("Click", facts(["Id", given(story.click_id)], ["State", why]));
+}
+
+/**
+ * @param {Api.Story} story
+ * @param {Api.Attempt} click the attempt that was counted
  */
 function clickCard(story, click) {
-  if (!click) return card("Click", facts(["Id", given(story.click_id)], ["State", badge("not counted")]));
   const { advertiser_id: advertiser, ad_id: ad } = click;
   return card(
     "Click",
@@ -102,8 +199,11 @@ function chain(query, signal) {
     { title: "Period", cell: (change) => periodLink(change.billing_period) },
     {
       title: "Invoice",
-      cell: ({ invoice }) =>
-        invoice ? invoiceLink(invoice.advertiser_id, invoice.period, `No. ${invoice.number}`) : muted("not invoiced"),
+      cell: ({ invoice, sealed }) => {
+        if (invoice) return invoiceLink(invoice.advertiser_id, invoice.period, `No. ${invoice.number}`);
+        if (!sealed) return muted("not invoiced yet");
+        return muted(may("finance") ? "sealed, with nothing to invoice" : "sealed; finance sees the invoice");
+      },
     },
     { title: "Series", cell: ({ invoice }) => invoice?.series ?? "" },
   ];
@@ -113,15 +213,30 @@ function chain(query, signal) {
     signal,
     load,
     ({ changes }) => table(columns, changes),
-    ({ changes }) => (changes.every((change) => change.published) ? null : UNPUBLISHED_REFRESH_MS),
+    ({ changes }) => (changes.every((change) => change.published) ? REFRESH_MS : UNPUBLISHED_REFRESH_MS),
   );
 }
 
-/** @returns {Column<Api.Attempt>[]} */
-function attemptColumns() {
+/**
+ * @param {Api.Attempt} [click] the page's
+ * @returns {Column<Api.Attempt>[]}
+ */
+function attemptColumns(click) {
   return [
     { title: "Received", cell: (attempt) => formatInstant(attempt.received_at) },
-    { title: "Outcome", cell: (attempt) => badge(attempt.status, attempt.status === "accepted" ? "good" : "plain") },
+    {
+      title: "Outcome",
+      cell: (attempt) =>
+        attempt.status === "accepted"
+          ? [
+              badge("accepted", "good"),
+              attempt !== click && [
+                click ? " as another click, " : " as the click ",
+                clickLink(attempt.click_id, attempt.event_time),
+              ],
+            ]
+          : badge(attempt.status),
+    },
     { title: "Event time", cell: (attempt) => formatInstant(attempt.event_time) },
     { title: "Advertiser / ad", cell: (attempt) => `${attempt.advertiser_id} / ${attempt.ad_id}` },
     { title: "Source", kind: "text", cell: (attempt) => given(attempt.source) },
@@ -130,20 +245,25 @@ function attemptColumns() {
 }
 
 /**
- * @param {Api.Story} story
- * @returns {Column<Api.Verdict>[]}
+ * @param {Row[]} rows all of the id's
+ * @param {(row: Row) => Content} offer for a void that has not been retracted
+ * @returns {Column<Row>[]}
  */
-function verdictColumns(story) {
+function verdictColumns(rows, offer) {
+  /** @param {Row} row */
+  function retraction(row) {
+    const isRetracted = rows
+      .slice(rows.indexOf(row))
+      .some(({ verdict }) => verdict.verdict_id === row.verdict.verdict_id && verdict.action === "retract");
+    return may("fraud") && isVoidGiven(row.verdict) && !isRetracted && offer(row);
+  }
   return [
-    { title: "Received", cell: (verdict) => formatInstant(verdict.received_at) },
+    { title: "Received", cell: ({ verdict }) => formatInstant(verdict.received_at) },
     {
       title: "Action",
-      cell: (verdict) => [
-        badge(verdict.action, verdict.action === "void" ? "bad" : "good"),
-        may("fraud") && retractButton(story, verdict),
-      ],
+      cell: (row) => [badge(row.verdict.action, row.verdict.action === "void" ? "bad" : "good"), retraction(row)],
     },
-    { title: "Outcome", cell: (verdict) => badge(verdict.code ?? verdict.status) },
-    { title: "Verdict", kind: "text", cell: verdictWords },
+    { title: "Outcome", cell: ({ verdict }) => badge(verdict.code ?? verdict.status) },
+    { title: "Verdict", kind: "text", cell: ({ verdict }) => verdictWords(verdict) },
   ];
 }

@@ -37,7 +37,9 @@ export function revisionPage({ values: [advertiser, entryId], signal }) {
     heading("What caused this revision", {
       trail: [advertiserLink(advertiser, `Advertiser ${advertiser}`)],
       about: "Read from the archive of raw clicks and verdicts.",
-      actions: action("Download CSV", () => download(`${causes.path}/causes.csv`, {}, `causes-${entryId}.csv`)),
+      actions: action("Download CSV", async () => {
+        await download(`${causes.path}/causes.csv`, {}, `causes-${entryId}.csv`);
+      }),
     }),
     loaded(signal, () => getPage(signal, causes), render),
   ];

@@ -1,10 +1,9 @@
 // @ts-check
 // What a seal reports without billing it.
-import { path } from "../lib/address.js";
+import { href, path } from "../lib/address.js";
 import { inCurrency, money } from "../lib/numbers.js";
 import { formatSecond } from "../lib/time.js";
-import { clickLink } from "../ui/links.js";
-import { badge, card, given, note } from "../ui/parts.js";
+import { badge, card, given, link, note } from "../ui/parts.js";
 import { numberColumn, pagedTable } from "../ui/table.js";
 
 /**
@@ -14,7 +13,10 @@ import { numberColumn, pagedTable } from "../ui/table.js";
 export function conflictsCard(period, signal) {
   /** @type {Column<Api.Conflict>[]} */
   const columns = [
-    { title: "Click", cell: (row) => clickLink(row.click_id) },
+    {
+      title: "Click",
+      cell: (row) => link(href("/clicks", { id: row.click_id, received_at: row.received_at }), given(row.click_id)),
+    },
     { title: "Retry received", cell: (row) => formatSecond(row.received_at) },
     { title: "Counted: advertiser / ad", cell: (row) => `${row.click_advertiser_id} / ${row.click_ad_id}` },
     { title: "Retry: advertiser / ad", cell: (row) => `${row.advertiser_id} / ${row.ad_id}` },

@@ -1,12 +1,16 @@
 // @ts-check
 import { href, path } from "../lib/address.js";
 import { ApiError, download } from "../lib/api.js";
-import { amountDue, count, inCurrency, money } from "../lib/numbers.js";
-import { advertiserLink, invoiceLink, periodLink } from "../ui/links.js";
+import { reasonBadge } from "../explain/words.js";
+import { amountDue, count, inCurrency, money, signedCount } from "../lib/numbers.js";
+import { formatMinute, iso, startOfDay } from "../lib/time.js";
+import { advertiserLink, invoiceLink, periodLink, revisionLink } from "../ui/links.js";
 import { action } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
 import { badge, card, empty, heading, link, note, tiles } from "../ui/parts.js";
 import { getPage, growingTable, numberColumn, pagedTable } from "../ui/table.js";
+
+const REFRESH_MS = 5_000;
 
 /** @type {Record<number, string | undefined>} */
 const WHY_NONE = {
@@ -42,12 +46,16 @@ export function invoicesPage({ values: [advertiser], signal }) {
     }),
     card(
       "Newest first",
-      pagedTable(signal, {
-        path: path`/v1/advertisers/${advertiser}/invoices`,
-        field: "invoices",
-        columns: invoiceColumns({ title: "Period", cell: (invoice) => periodLink(invoice.period) }),
-        whenEmpty: "No invoices yet. A day is invoiced once it is sealed.",
-      }),
+      pagedTable(
+        signal,
+        {
+          path: path`/v1/advertisers/${advertiser}/invoices`,
+          field: "invoices",
+          columns: invoiceColumns({ title: "Period", cell: (invoice) => periodLink(invoice.period) }),
+          whenEmpty: "No invoices yet. A day is invoiced once it is sealed.",
+        },
+        REFRESH_MS,
+      ),
     ),
   ];
 }
@@ -73,7 +81,9 @@ export function invoicePage(visit) {
 
   /** @param {Api.Invoice | string} invoice */
   function render(invoice) {
-    if (typeof invoice === "string") return card("No invoice", empty(invoice));
+    if (typeof invoice === "string") {
+      return [card("No invoice", empty(invoice)), invoice === WHY_NONE[404] && earlierDays(visit)];
+    }
     return [
       tiles(
         ["Invoice number", String(invoice.number), `Series ${invoice.series}. Sealed, and final`],
@@ -90,6 +100,7 @@ export function invoicePage(visit) {
         growingTable(signal, lines, invoice),
         note("Rounding is carried from invoice to invoice, so it never piles up."),
       ),
+      earlierDays(visit),
     ];
   }
 
@@ -97,10 +108,41 @@ export function invoicePage(visit) {
     advertiserLink(advertiser, `Advertiser ${advertiser}`),
     link(href(path`/advertisers/${advertiser}/invoices`), "Invoices"),
   ];
-  const actions = action("Download for printing", () =>
-    download(`${lines.path}/print`, {}, `invoice-${period}-${advertiser}.html`),
+  const actions = action("Download for printing", async () => {
+    await download(`${lines.path}/print`, {}, `invoice-${period}-${advertiser}.html`);
+  });
+  return [
+    heading(`Invoice for ${period}`, { trail, actions }),
+    loaded(signal, load, render, (invoice) => (invoice === WHY_NONE[409] ? REFRESH_MS : null)),
+  ];
+}
+
+/**
+ * A line is a sum, and changes that cancel have none. The printed invoice lists them by reason, and this by revision.
+ * @param {Visit} visit
+ */
+function earlierDays({ values: [advertiser, period], signal }) {
+  /** @type {Column<Api.Entry>[]} */
+  const columns = [
+    { title: "Ad", cell: (entry) => entry.ad_id },
+    { title: "Minute", cell: (entry) => formatMinute(entry.window_start) },
+    { title: "Reason", cell: (entry) => reasonBadge(entry.reason) },
+    numberColumn("Billed clicks", (entry) => signedCount(entry.clicks_delta)),
+    numberColumn(inCurrency("Cost"), (entry) => money(entry.cost_delta_micros, "+")),
+    numberColumn("Why", (entry) => revisionLink(entry, `Revision ${entry.revision}`)),
+  ];
+  const changes = {
+    path: path`/v1/advertisers/${advertiser}/ledger`,
+    query: { period, to: iso(startOfDay(period)) },
+    field: "entries",
+    columns,
+    whenEmpty: "None.",
+  };
+  return card(
+    "Changes to earlier days",
+    note("The lines for earlier days are sums of these. Where an ad's changes to one day cancel, they have no line."),
+    pagedTable(signal, changes),
   );
-  return [heading(`Invoice for ${period}`, { trail, actions }), loaded(signal, load, render)];
 }
 
 /**

@@ -72,7 +72,9 @@ function invoicesCard(period, signal) {
     go(invoiceAddress(advertiser, period)),
   );
   const exports = ["invoices.csv", "invoices.ndjson", "lines.csv", "lines.ndjson"].map((file) =>
-    action(file, () => download(path`/v1/periods/${period}/${file}`, {}, `${period}-${file}`)),
+    action(file, async () => {
+      await download(path`/v1/periods/${period}/${file}`, {}, `${period}-${file}`);
+    }),
   );
   return card(
     "Invoices",

@@ -1,19 +1,30 @@
 // @ts-check
 import { go, href, path } from "../lib/address.js";
-import { send } from "../lib/api.js";
+import { getAll, post, write } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, counted, inCurrency, money } from "../lib/numbers.js";
 import { session } from "../lib/session.js";
-import { action, confirmed, field, form, idField, timeField, typedTime } from "../ui/forms.js";
+import { action, confirmed, field, form, idField } from "../ui/forms.js";
 import { periodLink } from "../ui/links.js";
 import { badge, card, heading, link, note, notice, tiles } from "../ui/parts.js";
 import { numberColumn, table } from "../ui/table.js";
+import { timeField } from "../ui/time-field.js";
 
-/** A rule can be applied only from its preview, and any edit takes the preview away. */
-export function newRulePage() {
+/** The node gives up after two minutes. */
+const PREVIEW_TIMEOUT_MS = 125_000;
+/** @type {(keyof Api.Criteria)[]} */
+const OTHER_TERMS = ["advertiser_id", "ad_id", "source", "max_clicks_per_minute", "reason", "public_reason"];
+
+/**
+ * A rule can be applied only from its preview, and any edit takes the preview away.
+ * @param {Visit} visit
+ */
+export function newRulePage({ signal }) {
+  const from = timeField("Clicks from", "from", undefined, { required: true });
+  const to = timeField("Up to", "to", undefined, { required: true });
   const fields = [
-    timeField("Clicks from", "from", undefined, { required: true }),
-    timeField("Up to", "to", undefined, { required: true }),
+    from.element,
+    to.element,
     idField("Advertiser id", "advertiser_id"),
     idField("Ad id, with its advertiser", "ad_id"),
     field("Source", "source", { maxlength: 128 }),
@@ -31,26 +42,62 @@ export function newRulePage() {
       h(
         "div",
         { class: "grid-form" },
-        form("Preview", fields, (values) => preview(criteriaOf(values))),
+        form("Preview", fields, (values) => preview(criteriaOf(values, from.time(), to.time()), signal)),
       ),
     ),
   ];
 }
 
-/** @param {Record<string, string>} values */
-function criteriaOf(values) {
+/**
+ * @param {Record<string, string>} values
+ * @returns {Api.Criteria}
+ */
+function criteriaOf(values, from = "", to = "") {
   return {
     ...Object.fromEntries(Object.entries(values).filter(([, value]) => value !== "")),
-    from: typedTime(values.from),
-    to: typedTime(values.to),
+    from,
+    to,
     max_clicks_per_minute: values.max_clicks_per_minute ? Number(values.max_clicks_per_minute) : undefined,
   };
 }
 
-/** @param {object} criteria */
-async function preview(criteria) {
+/**
+ * The node answers the same terms from the same token with the rule that it has, and voids nothing anew.
+ * @param {Api.Criteria} criteria
+ * @param {AbortSignal} signal
+ */
+async function noticeOfRepeat(criteria, signal) {
+  /** @type {{rules: Api.Rule[]}} */
+  const { rules } = await getAll("/v1/rules", "rules", {}, signal);
+  const same = rules.find(
+    (rule) =>
+      rule.created_by === session().identity.name &&
+      !rule.retracted_at &&
+      rule.state !== "failed" &&
+      Date.parse(rule.from) === Date.parse(criteria.from) &&
+      Date.parse(rule.to) === Date.parse(criteria.to) &&
+      OTHER_TERMS.every((term) => (rule[term] ?? null) === (criteria[term] ?? null)),
+  );
+  return (
+    same &&
+    notice(
+      "warn",
+      "This rule exists already, as ",
+      link(href(path`/rules/${same.rule_id}`), `rule ${same.rule_id}`),
+      ". Applying it again would change nothing: a click whose void by it was retracted stays billed. To void such a click, give another reason.",
+    )
+  );
+}
+
+/**
+ * @param {Api.Criteria} criteria
+ * @param {AbortSignal} signal
+ */
+async function preview(criteria, signal) {
+  const repeat = await noticeOfRepeat(criteria, signal);
+  if (repeat) return repeat;
   /** @type {Api.Preview} */
-  const touched = await send("POST", "/v1/rules/preview", criteria);
+  const touched = await post("/v1/rules/preview", criteria, AbortSignal.timeout(PREVIEW_TIMEOUT_MS));
   const sealed = touched.periods.filter((period) => period.sealed).length;
   /** @type {Column<Api.PeriodPreview>[]} */
   const columns = [
@@ -71,22 +118,26 @@ async function preview(criteria) {
         "Sealed invoices don't change. Their clicks are credited on a later invoice, as prior-period lines.",
       ),
     table(columns, touched.periods, "No click to void so far. The rule would still catch those that arrive later."),
-    action("Apply this rule", () => apply(criteria, touched), "danger"),
+    action("Apply this rule", () => apply(criteria, touched, signal), "danger"),
   ];
 }
 
 /**
- * @param {object} criteria
+ * @param {Api.Criteria} criteria
  * @param {Api.Preview} touched
+ * @param {AbortSignal} signal
  */
-async function apply(criteria, touched) {
+async function apply(criteria, touched, signal) {
+  const repeat = await noticeOfRepeat(criteria, signal);
+  if (repeat) return repeat;
   const consequence = [
     `It voids ${counted(touched.clicks, "click")} worth `,
     money(touched.cost_micros),
     ` ${session().billing.currency}, and matching clicks that arrive later. It can be retracted whole.`,
   ];
-  if (!(await confirmed("Apply the rule", consequence))) return;
+  if (!(await confirmed(signal, "Apply the rule", consequence))) return null;
   /** @type {Api.Rule} */
-  const rule = await send("POST", "/v1/rules", criteria);
-  go(href(path`/rules/${rule.rule_id}`));
+  const rule = await write("/v1/rules", criteria);
+  if (!signal.aborted) go(href(path`/rules/${rule.rule_id}`));
+  return null;
 }

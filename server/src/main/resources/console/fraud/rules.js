@@ -1,16 +1,19 @@
 // @ts-check
 import { go, href, path } from "../lib/address.js";
-import { get, send } from "../lib/api.js";
+import { get, write } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, inCurrency, money } from "../lib/numbers.js";
 import { may } from "../lib/session.js";
 import { formatMinute, formatSecond } from "../lib/time.js";
 import { action, confirmed } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
-import { badge, card, facts, given, heading, link, notice, tiles } from "../ui/parts.js";
+import { badge, card, facts, given, heading, link, note, notice, tiles } from "../ui/parts.js";
 import { numberColumn, pagedTable } from "../ui/table.js";
 
 const REFRESH_MS = 1_500;
+const LIST_REFRESH_MS = 3_000;
+const WHAT_COUNTS =
+  "A rule counts every click that it matches, also one that was void already or has been reinstated since. So its preview and the dashboard may show fewer.";
 
 /** @type {Record<Api.Rule["state"], [import("../ui/parts.js").Tone, meaning: string]>} */
 const STATES = {
@@ -48,7 +51,12 @@ export function rulesPage({ signal }) {
     }),
     card(
       "Newest first",
-      pagedTable(signal, { path: "/v1/rules", field: "rules", columns, whenEmpty: "No rule has been made yet." }),
+      pagedTable(
+        signal,
+        { path: "/v1/rules", field: "rules", columns, whenEmpty: "No rule has been made yet." },
+        LIST_REFRESH_MS,
+      ),
+      note(WHAT_COUNTS),
     ),
   ];
 }
@@ -60,13 +68,14 @@ export function rulePage({ values: [id], signal }) {
     async () => {
       if (
         !(await confirmed(
+          signal,
           "Retract the rule",
-          "Every click that it voided is charged again, unless another void stands. This can't be undone.",
+          `Every click that rule ${id} voided is charged again, unless another void stands. This can't be undone.`,
         ))
       )
         return;
-      await send("POST", path`/v1/rules/${id}/retract`);
-      go(location.hash);
+      await write(path`/v1/rules/${id}/retract`);
+      if (!signal.aborted) go(location.hash);
     },
     "danger",
   );
@@ -80,6 +89,7 @@ export function rulePage({ values: [id], signal }) {
         ["Clicks voided", count(rule.voided_clicks)],
         [inCurrency("Their cost"), money(rule.voided_cost_micros)],
       ),
+      note(WHAT_COUNTS),
       card(
         "Rule",
         facts(

@@ -1,18 +1,35 @@
 // @ts-check
 // Verdicts on single clicks.
 import { go } from "../lib/address.js";
-import { send } from "../lib/api.js";
+import { write } from "../lib/api.js";
+import { VERDICT_REACH_MS } from "../lib/limits.js";
 import { money } from "../lib/numbers.js";
 import { session } from "../lib/session.js";
+import { formatSecond } from "../lib/time.js";
 import { action, confirmed, field, form } from "../ui/forms.js";
-import { card } from "../ui/parts.js";
+import { card, given } from "../ui/parts.js";
 
-/** @param {Api.Attempt} click */
-export function voidCard(click) {
+export const TOO_OLD_TO_VOID = "This click is too old to be voided: a void reaches 60 days back.";
+
+/**
+ * Whether a void can no longer reach a click of this event time, or a retraction a void that was received then.
+ * @param {string} time
+ * @param {string | null} now the cluster's
+ */
+export function isOutOfReach(time, now) {
+  return now !== null && Date.parse(now) - Date.parse(time) > VERDICT_REACH_MS;
+}
+
+/**
+ * @param {Api.Attempt} click
+ * @param {AbortSignal} signal
+ */
+export function voidCard(click, signal) {
   // Drawn once, so that sending again after a lost answer is a duplicate and no second void.
   const verdictId = `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(16)}`;
   const consequence = () => [
-    `Advertiser ${click.advertiser_id} is credited `,
+    name(click),
+    ` is voided. Advertiser ${click.advertiser_id} is credited `,
     money(click.cost_micros),
     ` ${session().billing.currency}. The void is recorded under your name, and can be retracted.`,
   ];
@@ -23,8 +40,9 @@ export function voidCard(click) {
   return card(
     "Void this click",
     form("Void", fields, async ({ reason, public_reason }) => {
-      if (!(await confirmed("Void the click", consequence()))) return;
-      await give({
+      if (!(await confirmed(signal, "Void the click", consequence()))) return;
+      /** @type {{results: {status: string, code?: string}[]}} */
+      const answer = await write("/v1/verdicts", {
         verdict_id: verdictId,
         click_id: click.click_id,
         action: "void",
@@ -33,29 +51,37 @@ export function voidCard(click) {
         event_time: click.event_time,
         advertiser_id: click.advertiser_id,
       });
+      const [result] = answer.results;
+      if (result?.status === "pending" || result?.code === "unmatched") throw new Error(TOO_OLD_TO_VOID);
+      showAfresh(signal);
     }),
   );
 }
 
 /**
- * A button for a void that still stands, and nothing for any other verdict.
- * @param {Api.Story} story
- * @param {Api.Verdict} verdict
+ * @param {Api.Verdict} verdict a void
+ * @param {Api.Attempt | undefined} click the one that it stands on, if any
+ * @param {AbortSignal} signal
  */
-export function retractButton(story, { verdict_id, click_id, status }) {
-  const isRetracted = story.verdicts.some((other) => other.verdict_id === verdict_id && other.action === "retract");
-  return (
-    !isRetracted &&
-    (status === "accepted" || status === "pending") &&
-    action("Retract", async () => {
-      if (!(await confirmed("Retract the void", "The click is charged again, unless another void stands."))) return;
-      await give({ verdict_id, click_id, action: "retract" });
-    })
-  );
+export function retractButton({ verdict_id, click_id }, click, signal) {
+  const consequence = () =>
+    click
+      ? [name(click), ` is charged to advertiser ${click.advertiser_id} again, unless another void stands.`]
+      : ["The void no longer waits for a click with the id ", given(click_id), "."];
+  return action("Retract", async () => {
+    if (!(await confirmed(signal, "Retract the void", consequence()))) return;
+    // A plain retraction would be taken, to no effect, also when the void is out of its reach.
+    await write("/v1/verdicts", { verdict_id, click_id, action: "retract_if_found" });
+    showAfresh(signal);
+  });
 }
 
-/** @param {Partial<Api.Verdict>} verdict */
-async function give(verdict) {
-  await send("POST", "/v1/verdicts", verdict);
-  go(location.hash);
+/** @param {Api.Attempt} click */
+function name(click) {
+  return ["The click ", given(click.click_id), ` of ${formatSecond(click.event_time)}`];
+}
+
+/** @param {AbortSignal} signal */
+function showAfresh(signal) {
+  if (!signal.aborted) go(location.hash);
 }

@@ -8,6 +8,8 @@ const TOKEN_KEY = "clickledger.token";
 const MAX_PAGE = 10_000;
 /** A node that has stopped answering must not look like one that is still loading. */
 const READ_TIMEOUT_MS = 30_000;
+/** A node that works answers every write within 5 s. */
+const WRITE_TIMEOUT_MS = 8_000;
 
 export class ApiError extends Error {
   /**
@@ -61,26 +63,44 @@ export async function getAll(path, field, query, signal) {
 }
 
 /**
- * @param {"POST" | "DELETE"} method
  * @param {string} path
- * @param {object} [value]
+ * @param {object | undefined} value
+ * @param {AbortSignal} signal
  * @returns {Promise<any>}
  */
-export async function send(method, path, value) {
-  const body = await call(path, { method, body: value && JSON.stringify(value) });
+export async function post(path, value, signal) {
+  const body = await call(path, { method: "POST", body: value && JSON.stringify(value), signal });
   return parseExactly(await body.text());
 }
 
 /**
- * Saves an answer as a file. A plain link can't do it, because the token goes only into a header.
+ * A request that changes something, and is safe to repeat. Only a refusal shows that it had no effect.
+ * @param {string} path
+ * @param {object} [value]
+ * @returns {Promise<any>}
+ */
+export async function write(path, value) {
+  try {
+    return await post(path, value, AbortSignal.timeout(WRITE_TIMEOUT_MS));
+  } catch (error) {
+    if (!(error instanceof ApiError) || (error.status > 0 && error.status < 500)) throw error;
+    const lead = "The outcome is unknown: this may have taken effect, or still may. It is safe to try again.";
+    throw new ApiError(error.status, `${lead} (${error.message.replace(/\.$/, "")})`);
+  }
+}
+
+/**
+ * Saves an answer as a file, and gives it. A plain link can't do it, because the token goes only into a header.
  * @param {string} path
  * @param {Query} query
  * @param {string} fileName
  */
 export async function download(path, query, fileName) {
-  const url = URL.createObjectURL(await call(withQuery(path, query), {}));
+  const file = await call(withQuery(path, query), {});
+  const url = URL.createObjectURL(file);
   h("a", { href: url, download: fileName }).click();
   setTimeout(() => URL.revokeObjectURL(url), 60_000);
+  return file;
 }
 
 /**

@@ -27,17 +27,28 @@ export function iso(ms) {
  */
 export function wallClock(time) {
   const ms = new Date(time).getTime();
+  if (Number.isNaN(ms)) throw new Error(`A time looks like 2027-01-05T12:00:00Z, and ${time} does not.`);
   return iso(ms + offsetMs(ms)).slice(0, -1);
 }
 
 /**
- * When the wall clock shows a reading: the first time if it does so twice, and the same distance into the gap if never.
+ * The times at which the wall clock shows a reading: two or none around a clock change, and otherwise one.
  * @param {string} reading as a `datetime-local` input gives it
+ */
+export function timesOf(reading) {
+  const asUtcMs = Date.parse(`${reading}Z`);
+  if (Number.isNaN(asUtcMs)) return [];
+  const candidates = [asUtcMs - DAY_MS, asUtcMs + DAY_MS].map((ms) => asUtcMs - offsetMs(ms));
+  return [...new Set(candidates)].filter((ms) => ms + offsetMs(ms) === asUtcMs);
+}
+
+/**
+ * When the wall clock shows a reading: the first time if it does so twice, and the same distance into the gap if never.
+ * @param {string} reading
  */
 export function fromWallClock(reading) {
   const asUtcMs = Date.parse(`${reading}Z`);
-  const [before, after] = [asUtcMs - DAY_MS, asUtcMs + DAY_MS].map((ms) => asUtcMs - offsetMs(ms));
-  return [before, after].find((ms) => ms + offsetMs(ms) === asUtcMs) ?? before;
+  return timesOf(reading)[0] ?? asUtcMs - offsetMs(asUtcMs - DAY_MS);
 }
 
 /**
@@ -71,17 +82,34 @@ export function formatDay(time) {
 
 /** @param {number | string} time */
 export function formatMinute(time) {
-  return wallClock(time).slice(0, 16).replace("T", " ");
+  return format(time, 16);
 }
 
 /** @param {number | string} time */
 export function formatSecond(time) {
-  return wallClock(time).slice(0, 19).replace("T", " ");
+  return format(time, 19);
 }
 
 /** @param {number | string} time */
 export function formatInstant(time) {
-  return wallClock(time).replace("T", " ");
+  return format(time, 23);
+}
+
+/**
+ * A reading that a clock change repeats has its offset after it.
+ * @param {number | string} time
+ * @param {number} length
+ */
+function format(time, length) {
+  const reading = wallClock(time);
+  const text = reading.slice(0, length).replace("T", " ");
+  return timesOf(reading).length > 1 ? `${text} ${formatOffset(new Date(time).getTime())}` : text;
+}
+
+/** @param {number} ms */
+export function formatOffset(ms) {
+  const offset = offsetMs(ms);
+  return `UTC${offset < 0 ? "\u2212" : "+"}${iso(Math.abs(offset)).slice(11, 16)}`;
 }
 
 /** @param {number} ms */

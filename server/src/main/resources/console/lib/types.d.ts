@@ -200,6 +200,8 @@ declare namespace Api {
     billing_period: string;
     published: boolean;
     entry: Entry | null;
+    sealed: boolean;
+    /** Null also for a role that may not read invoices. */
     invoice: Invoice | null;
   }
   interface ClickChain {

@@ -1,7 +1,5 @@
 // @ts-check
 import { fill, h } from "../lib/dom.js";
-import { session } from "../lib/session.js";
-import { fromWallClock, iso, wallClock } from "../lib/time.js";
 import { describe } from "./loading.js";
 import { notice } from "./parts.js";
 
@@ -34,22 +32,6 @@ export function idField(label, name, attributes = {}) {
     title: "A whole number from 1",
     ...attributes,
   });
-}
-
-/**
- * @param {string} label
- * @param {string} name
- * @param {number | string | undefined} time
- * @param {Attributes} attributes
- */
-export function timeField(label, name, time, attributes = {}) {
-  const value = time && wallClock(time).slice(0, attributes.step ? undefined : 16);
-  return field(`${label} (${session().billing.zone})`, name, { type: "datetime-local", value, ...attributes });
-}
-
-/** @param {string} reading of a {@link timeField} */
-export function typedTime(reading) {
-  return reading ? iso(fromWallClock(reading)) : undefined;
 }
 
 /**
@@ -94,12 +76,14 @@ export function action(label, act, look = "") {
 }
 
 /**
- * Asks before something that changes what is billed.
+ * Asks before something that changes what is billed. Leaving the page that asks is a no.
+ * @param {AbortSignal} signal the page's
  * @param {string} verb
  * @param {Content} consequence
  * @returns {Promise<boolean>}
  */
-export function confirmed(verb, consequence) {
+export async function confirmed(signal, verb, consequence) {
+  if (signal.aborted) return false;
   const dialog = h(
     "dialog",
     { "aria-label": verb },
@@ -114,10 +98,11 @@ export function confirmed(verb, consequence) {
   );
   document.body.append(dialog);
   dialog.showModal();
+  signal.addEventListener("abort", () => dialog.close());
   return new Promise((resolve) =>
     dialog.addEventListener("close", () => {
       dialog.remove();
-      resolve(dialog.returnValue === "yes");
+      resolve(dialog.returnValue === "yes" && !signal.aborted);
     }),
   );
 }

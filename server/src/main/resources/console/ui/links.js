@@ -30,9 +30,10 @@ export function adLink(advertiser, ad, label = ad) {
  * @param {string} advertiser
  * @param {string} ad
  * @param {string | number} start
+ * @param {string} [asOf] an earlier watermark
  */
-export function windowAddress(advertiser, ad, start) {
-  return href(path`/advertisers/${advertiser}/ads/${ad}/windows/${iso(new Date(start).getTime())}`);
+export function windowAddress(advertiser, ad, start, asOf) {
+  return href(path`/advertisers/${advertiser}/ads/${ad}/windows/${iso(new Date(start).getTime())}`, { as_of: asOf });
 }
 
 /**

@@ -4,15 +4,18 @@ import { fill, h } from "../lib/dom.js";
 import { notice } from "./parts.js";
 
 const RETRY_MS = 3_000;
+/** With a refresh at least every 5 s, a page tells within 10 s that it is out of date. */
+const PATIENCE_MS = 4_000;
 
 /** @param {unknown} error */
 export function describe(error) {
   const detail = error instanceof Error ? error.message : String(error);
-  return detail.replace(/^[a-z]+ /, (word) => word[0].toUpperCase() + word.slice(1)).replace(/([^.])$/, "$1.");
+  return detail.replace(/^[a-z]+ /, (word) => word[0].toUpperCase() + word.slice(1)).replace(/([^.)])$/, "$1.");
 }
 
 /**
- * A part of a page that waits for data. If a refresh fails, what was shown stays, and is marked as out of date.
+ * A part of a page that waits for data. While a refresh fails, is overdue or would take away selected text, what was shown
+ * stays, and is marked as out of date. The same data is not drawn again.
  * @template Data
  * @param {AbortSignal} signal
  * @param {() => Promise<Data>} load
@@ -24,24 +27,47 @@ export function loaded(signal, load, render, refreshMs = () => null) {
   const body = h("div", { class: "stack" }, h("p", { class: "loading", role: "status" }, "Loading…"));
   const element = h("div", { class: "loaded", "aria-busy": "true" }, trouble, body);
   let shown = false;
+  let shownText = "";
+  /** @type {{data: Data, text: string} | null} */
+  let held = null;
 
   async function refresh() {
+    const overdue = setTimeout(() => {
+      held = null;
+      if (!shown) return trouble.hasChildNodes() || tell(notice("warn", "The node has not answered yet."));
+      markStale("The node has not answered yet.");
+    }, PATIENCE_MS);
     try {
       const data = await load();
-      show(render(data));
+      if (signal.aborted) return;
+      show(
+        data,
+        JSON.stringify([data], (_, value) => (typeof value === "bigint" ? String(value) : value)),
+      );
       schedule(refreshMs(data));
     } catch (error) {
       if (!signal.aborted) fail(error);
+    } finally {
+      clearTimeout(overdue);
+      element.removeAttribute("aria-busy");
     }
-    element.removeAttribute("aria-busy");
   }
 
-  /** @param {Content} content */
-  function show(content) {
+  /**
+   * @param {Data} data
+   * @param {string} text the same for the same data
+   */
+  function show(data, text) {
     const selection = getSelection();
-    const isBeingCopied = selection?.isCollapsed === false && body.contains(selection.anchorNode);
-    if (content !== body.firstChild && !isBeingCopied) fill(body, content);
+    const isBeingCopied = shown && selection?.isCollapsed === false && body.contains(selection.anchorNode);
+    held = isBeingCopied && text !== shownText ? { data, text } : null;
+    if (held) return markStale("They stand still while text in them is selected.");
+    if (text !== shownText) {
+      const content = render(data);
+      if (content !== body.firstChild) fill(body, content);
+    }
     shown = true;
+    shownText = text;
     element.classList.remove("stale");
     fill(trouble);
   }
@@ -49,17 +75,27 @@ export function loaded(signal, load, render, refreshMs = () => null) {
   /** @param {unknown} error */
   function fail(error) {
     const temporary = error instanceof ApiError && error.isTemporary;
-    const lead = shown ? "These figures are out of date. " : "This could not be loaded. ";
-    const message = notice(
-      shown ? "warn" : "bad",
-      h("strong", {}, lead),
-      describe(error),
-      temporary && " Trying again…",
-    );
-    if (trouble.textContent !== message.textContent) fill(trouble, message);
-    if (shown) element.classList.add("stale");
-    else fill(body);
+    const why = [describe(error), temporary && " Trying again…"];
+    held = null;
+    if (shown) {
+      markStale(why);
+    } else {
+      tell(notice("bad", h("strong", {}, "This could not be loaded. "), why));
+      fill(body);
+    }
     schedule(temporary ? RETRY_MS : null);
+  }
+
+  /** @param {Content} why */
+  function markStale(why) {
+    tell(notice("warn", h("strong", {}, "These figures are out of date. "), why));
+    element.classList.add("stale");
+    trouble.classList.toggle("afloat", held !== null);
+  }
+
+  /** @param {HTMLElement} message */
+  function tell(message) {
+    if (trouble.textContent !== message.textContent) fill(trouble, message);
   }
 
   /** @param {number | null} delayMs */
@@ -68,21 +104,22 @@ export function loaded(signal, load, render, refreshMs = () => null) {
     if (delayMs !== null) setTimeout(() => requestAnimationFrame(() => signal.aborted || refresh()), delayMs);
   }
 
+  document.addEventListener("selectionchange", () => held && show(held.data, held.text), { signal });
   refresh();
   return element;
 }
 
 /**
- * Makes one expected refusal, such as 404, a value.
+ * Makes one expected refusal, such as 404, a value: the node's words for it.
  * @template Data
  * @param {number} status
  * @param {Promise<Data>} answer
  */
-export async function nullOn(status, answer) {
+export async function wordsOn(status, answer) {
   try {
     return await answer;
   } catch (error) {
-    if (error instanceof ApiError && error.status === status) return null;
+    if (error instanceof ApiError && error.status === status) return describe(error);
     throw error;
   }
 }

@@ -79,12 +79,24 @@ export function totalsColumns(costTitle = "Spend") {
  * @template Row
  * @param {AbortSignal} signal
  * @param {List<Row>} list
+ * @param {number | null} refreshMs for a list that changes: how often to read the pages that are shown again
  */
-export function pagedTable(signal, list) {
+export function pagedTable(signal, list, refreshMs = null) {
+  let pages = 1;
+  async function load() {
+    const all = await getPage(signal, list);
+    for (let read = 1; read < pages && all.next_cursor; read++) {
+      const page = await getPage(signal, list, all.next_cursor);
+      all[list.field].push(...page[list.field]);
+      all.next_cursor = page.next_cursor;
+    }
+    return all;
+  }
   return loaded(
     signal,
-    () => getPage(signal, list),
-    (first) => growingTable(signal, list, first),
+    load,
+    (first) => growingTable(signal, list, first, () => pages++),
+    () => refreshMs,
   );
 }
 
@@ -107,8 +119,9 @@ export async function getPage(signal, list, cursor) {
  * @param {AbortSignal} signal
  * @param {List<Row>} list
  * @param {Record<string, any>} first
+ * @param {() => void} [onMore] hears that another page is wanted
  */
-export function growingTable(signal, list, first) {
+export function growingTable(signal, list, first, onMore) {
   const element = h("div", { class: "stack" });
   /** @type {Row[]} */
   const rows = [];
@@ -116,7 +129,11 @@ export function growingTable(signal, list, first) {
   function add(page) {
     rows.push(...page[list.field]);
     const more =
-      page.next_cursor && action("Show more", async () => add(await getPage(signal, list, page.next_cursor)));
+      page.next_cursor &&
+      action("Show more", async () => {
+        onMore?.();
+        add(await getPage(signal, list, page.next_cursor));
+      });
     fill(element, table(list.columns, rows, list.whenEmpty), more);
   }
   add(first);

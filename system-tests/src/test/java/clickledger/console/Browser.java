@@ -129,7 +129,11 @@ final class Browser implements AutoCloseable {
     }
 
     void seesInCard(String title, String... phrases) {
-        seesIn("section[aria-label='" + title + "']", phrases);
+        soon().untilAsserted(() -> assertThat(textOfCard(title)).contains(phrases));
+    }
+
+    String textOfCard(String title) {
+        return text("section[aria-label='" + title + "']");
     }
 
     void seesIn(String selector, String... phrases) {

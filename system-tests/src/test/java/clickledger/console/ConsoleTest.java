@@ -99,7 +99,8 @@ class ConsoleTest {
         browser.click("Ads as CSV");
         assertThat(browser.downloaded("ads-17-2026-12-30.csv")).contains("2100001", "700000");
         browser.click("Counts as CSV");
-        assertThat(browser.downloaded("counts-by-day-17-2026-12-30.csv")).contains("2027-01-04T05:00:00Z", "2800001");
+        assertThat(browser.downloaded("counts-by-day-17-2026-12-30.csv"))
+                .contains("2027-01-04T00:00:00-05:00", "2800001");
 
         browser.click("Dates, ad, as of…");
         browser.setTime("as_of", "2027-01-04T12:05");
@@ -206,7 +207,7 @@ class ConsoleTest {
         signInAs("finance");
         browser.click("Clicks");
         browser.type("id", "a2" + Keys.ENTER);
-        browser.sees("No attempt or verdict has this id.");
+        browser.sees("No attempt or verdict has this click_id", "needs its event_time");
         browser.setTime("event_time", "2027-01-04T12:00:02");
         browser.click("Look up");
         browser.seesInCard("Click", "State billable", "2.000001");

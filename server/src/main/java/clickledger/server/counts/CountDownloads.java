@@ -11,6 +11,8 @@ import clickledger.server.http.NodeServices;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +48,7 @@ public final class CountDownloads {
                                 .askLedger(advertiserId, LedgerQueries.counts(call, adId, new Page(PAGE_ROWS, cursor))),
                         CountReads.Counts::nextCursor,
                         page -> Csv.rows(page.windows().stream()
-                                .map(window ->
-                                        row(Instant.ofEpochMilli(window.startMs()), window.total(), page.watermarkMs()))
+                                .map(window -> row(inBillingZone(window.startMs()), window.total(), page.watermarkMs()))
                                 .toList()))
                 .attachment(Csv.CONTENT_TYPE, "counts-" + advertiserId + (adId == null ? "" : "-" + adId) + ".csv");
     }
@@ -63,6 +64,12 @@ public final class CountDownloads {
                                 .map(ad -> row(ad.adId(), ad.total(), page.watermarkMs()))
                                 .toList()))
                 .attachment(Csv.CONTENT_TYPE, "ads-" + advertiserId + ".csv");
+    }
+
+    /** In UTC, a day that begins east of Greenwich would read as the day before. */
+    private String inBillingZone(long timeMs) {
+        return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(Instant.ofEpochMilli(timeMs)
+                .atZone(ZoneId.of(node.spec().calendar().zone())));
     }
 
     private static byte[] header(String key) {
