@@ -167,7 +167,7 @@ final class RuleRunner {
                 ? new Sweep(logs, seat, stored.rule().terms(), stored.work().pass())
                 : sweep;
         sweep = running;
-        return running.step()
+        return running.step(table.rowsAStep())
                 .thenCompose(clicks -> record(stored, running.pass(), clicks))
                 .exceptionallyCompose(failure -> {
                     Refusal refusal = Refusal.of(failure);
@@ -276,17 +276,18 @@ final class RuleRunner {
         if (withdrawnTo.equals(voidsEnd)) {
             return finish(stored, State.RETRACTED, null);
         }
-        return logs.each(shard -> withdraw(stored.rule(), shard))
+        int limit = Math.min(VERDICTS_A_STEP, Math.ceilDiv(table.rowsAStep(), voidsEnd.size()));
+        return logs.each(shard -> withdraw(stored.rule(), shard, limit))
                 .thenCompose(_ -> table.propose(new Stepped(
                         id, stored.rule().outcome(), work.next(work.pass(), List.copyOf(withdrawnTo), List.of()))))
                 .thenApply(_ -> 0L);
     }
 
-    private CompletableFuture<Long> withdraw(Rule rule, int shard) {
+    private CompletableFuture<Long> withdraw(Rule rule, int shard, int limit) {
         long from = withdrawnTo.get(shard);
         return from == voidsEnd.get(shard)
                 ? completedFuture(from)
-                : logs.ask(shard, new Search.SelectVerdicts(rule.author(), from, voidsEnd.get(shard), VERDICTS_A_STEP))
+                : logs.ask(shard, new Search.SelectVerdicts(rule.author(), from, voidsEnd.get(shard), limit))
                         .thenCompose(found -> store(shard, retractions(found.verdicts()))
                                 .thenApply(_ -> withdrawnTo.set(shard, found.nextPosition())));
     }

@@ -53,6 +53,11 @@ public final class RuleTable implements Concern {
             return stands && review != null && review.times() > work.reviewed() ? review : null;
         }
 
+        boolean isBusy() {
+            State state = rule.outcome().state();
+            return state == State.APPLYING || state == State.RETRACTING || !work.outbox().isEmpty();
+        }
+
         /** The rule before its first step. */
         static Stored created(String key, Rule rule, int clickShards) {
             return new Stored(
@@ -75,6 +80,9 @@ public final class RuleTable implements Concern {
 
     /** One mend can ask any number of finished rules for a review, and each holds rows and counts. */
     private static final int MAX_REVIEWING = 2;
+
+    /** For all rules' steps together. Their voids are in the leader's memory, the log and each checkpoint. */
+    private static final int ROWS_AT_ONCE = 20_000;
 
     private final ControlContext control;
     private final ClusterClock clock;
@@ -149,6 +157,12 @@ public final class RuleTable implements Concern {
             throw new Refusal(Refusal.Code.NOT_FOUND, "there is no rule " + id);
         }
         return rules.get((int) id - 1);
+    }
+
+    /** How many clicks or voids one rule may take in its next step. */
+    int rowsAStep() {
+        long busy = runners.keySet().stream().map(this::stored).filter(Stored::isBusy).count();
+        return (int) Math.ceilDiv(ROWS_AT_ONCE, Math.max(2, busy));
     }
 
     boolean tryBeginReview(long id) {

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * shards' logs alone, so a new leader builds another from the logged pass and finds the very rest.
  */
 final class Sweep {
-    private static final int CLICKS_A_STEP = 10_000;
-
     /** With the longest ids and reasons, their voids still fit one request. */
     private static final int MAX_CLICKS_A_SHARD = 5000;
 
@@ -54,10 +52,10 @@ final class Sweep {
         return pass;
     }
 
-    /** Moves the pass on, or starts the next, and gives each shard's clicks that it found on the way. */
-    CompletableFuture<List<List<Attempt>>> step() {
+    /** Moves the pass on, or starts the next, and gives each shard's clicks that it found on the way: about {@code maxClicks} in all. */
+    CompletableFuture<List<List<Attempt>>> step(int maxClicks) {
         CompletableFuture<?> ready = pass.isComplete() ? beginPass() : prepared ? completedFuture(pass) : prepare();
-        return ready.thenCompose(_ -> logs.each(this::select)).thenApply(found -> {
+        return ready.thenCompose(_ -> logs.each(shard -> select(shard, maxClicks))).thenApply(found -> {
             List<List<Attempt>> clicks = IntStream.range(0, found.size())
                     .mapToObj(shard -> found.get(shard).attempts().stream()
                             .filter(click -> isWanted(click, pass.from().get(shard)))
@@ -107,14 +105,14 @@ final class Sweep {
                 });
     }
 
-    private CompletableFuture<Search.Attempts> select(int shard) {
+    private CompletableFuture<Search.Attempts> select(int shard, int maxClicks) {
         long at = pass.at().get(shard);
         long end = pass.end().get(shard);
         if (at == end || (buckets != null && buckets.length == 0)) {
             return completedFuture(new Search.Attempts(List.of(), end));
         }
         int limit = Math.min(
-                MAX_CLICKS_A_SHARD, Math.ceilDiv(CLICKS_A_STEP, pass.at().size()));
+                MAX_CLICKS_A_SHARD, Math.ceilDiv(maxClicks, pass.at().size()));
         return logs.ask(shard, new Search.SelectClicks(filter, buckets, at, end, limit));
     }
 

@@ -127,6 +127,22 @@ class RuleLifeTest {
     }
 
     @Test
+    void rulesThatApplyAtOnceShareTheSizeOfAStep() {
+        click(1, START_MS, 5000);
+        refuse(Search.ReadEnd.class, Refusal.Code.UNAVAILABLE);
+        for (int rule = 1; rule <= 32; rule++) {
+            create(between(START_MS, START_MS + rule));
+        }
+
+        refuse(StoreVerdicts.class, Refusal.Code.OVERLOADED);
+        control.loop().run(2000);
+
+        assertThat(list(33, 32).stream().mapToLong(rule -> rule.outcome().voidedClicks()).sum())
+                .as("voids that are logged and not yet stored")
+                .isEqualTo(20_000);
+    }
+
+    @Test
     void aRuleThatFindsNothingLogsOnlyTwiceAMinute() {
         create(of(1));
         long before = control.entries();
