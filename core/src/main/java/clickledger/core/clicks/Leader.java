@@ -58,7 +58,7 @@ final class Leader {
         this.machine = machine;
         this.planner = planner;
         this.ids = ids;
-        voidLookups = new VoidLookups(ids, context.loop(), machine::stampMs);
+        voidLookups = new VoidLookups(ids, context.loop(), machine::stampMs, new HistorySearches(context.loop()));
         this.outbox = outbox;
         this.archive = archive;
         this.maxOutboxBytes = maxOutboxBytes;
@@ -110,7 +110,6 @@ final class Leader {
         CompletableFuture<Stored> answer = new CompletableFuture<>();
         int bytes = request.verdicts().stream().mapToInt(Leader::bytesOf).sum();
         if (admits(verdictBacklog, request.verdicts().size(), answer)) {
-            verdictBacklog.add(bytes, answer);
             lookUp(request, bytes, answer);
         }
         return answer;
@@ -209,18 +208,28 @@ final class Leader {
         // A deposed leader must not say that there is no void.
         CompletableFuture<?> current =
                 request.onlyIfFound().isEmpty() ? CompletableFuture.completedFuture(Done.DONE) : context.readBarrier();
+        CompletableFuture<VoidLookups.Search> begun =
+                current.thenCompose(_ -> voidLookups.begin(request.verdicts(), this::isRepeat));
+        // While it waits for a search of the history, it gets no other request refused.
+        verdictBacklog.add(bytes, begun);
         context.loop()
                 .whenDone(
-                        current.thenCompose(_ -> voidLookups.lookUp(request.verdicts()))
+                        begun.thenCompose(search -> voidLookups.finish(search, bytes))
                                 .exceptionally(failure -> {
+                                    Refusal refusal = Refusal.of(failure);
+                                    if (refusal.code() == Refusal.Code.OVERLOADED) {
+                                        refusedItems += request.verdicts().size();
+                                        throw new Refusal(refusal.code(), context.shard() + " " + refusal.getMessage());
+                                    }
                                     String why = context.shard() + " cannot look up clicks now: "
-                                            + Refusal.of(failure).getMessage();
+                                            + refusal.getMessage();
                                     throw new Refusal(Refusal.Code.UNAVAILABLE, why);
                                 })
                                 .thenCompose(found -> {
                                     requireNoBlindWait(request, found);
                                     VerdictScreen screen = new VerdictScreen(request, found, machine.verdictOutlook());
                                     CompletableFuture<Stored> stored = new CompletableFuture<>();
+                                    verdictBacklog.add(bytes, stored);
                                     enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
                                     return stored.thenApply(screen::answer);
                                 }),
@@ -231,6 +240,11 @@ final class Leader {
                                 answer.completeExceptionally(Refusal.of(failure));
                             }
                         });
+    }
+
+    /** The key must still be held when the void is stored. The first version of the rules held keys for less long. */
+    private boolean isRepeat(Verdict verdict) {
+        return verdict.rulesVersion() > 1 && machine.verdictOutlook().of(verdict.clickId()).holdsKeyFor(verdict, Writes.VerdictGroup.FRESH_MS);
     }
 
     /** A void with no time may be of a click that is refused as early, and its wait would end when the cluster time leaps. */

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import java.util.function.Predicate;
 import static clickledger.core.clicks.Writes.VerdictGroup.FRESH_MS;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 import static clickledger.core.model.ClickRules.MAX_AGE_MS;
@@ -33,7 +34,7 @@ import java.util.function.Supplier;
  *
  * @param stampMs gives the stamp that this replica has applied
  */
-record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs) {
+record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs, HistorySearches searches) {
     /** A void's time may be a horizon before a duplicate's, and that a horizon before its click's. */
     private static final long FARTHEST_BACK_MS = VERDICT_REACH_MS + 2 * HORIZON_MS;
 
@@ -45,8 +46,13 @@ record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs) {
      */
     record Result(long stampMs, List<List<Candidate>> candidates, Map<String, FiledClick> filed) {}
 
-    /** The future completes on the loop. */
-    CompletableFuture<Result> lookUp(List<Verdict> verdicts) {
+    /**
+     * The quick part of the lookup. The future completes on the loop.
+     *
+     * @param isRepeat whether a void's key is held, so that its click makes no difference. The retry of a request whose
+     *     search outlasted its sender's patience is then quick
+     */
+    CompletableFuture<Search> begin(List<Verdict> verdicts, Predicate<Verdict> isRepeat) {
         long nowMs = stampMs.getAsLong();
         Supplier<Map<String, FiledClick>> reads = ids.readAhead(verdicts.stream()
                 .filter(verdict -> isRecentVoid(verdict, nowMs))
@@ -54,13 +60,21 @@ record VoidLookups(IdIndex ids, Loop loop, LongSupplier stampMs) {
                 .toList());
         CompletableFuture<Map<String, FiledClick>> read =
                 reads == null ? CompletableFuture.completedFuture(Map.of()) : loop.background(reads::get);
-        CompletableFuture<Search> search =
-                read.thenApply(filed -> new Search(ids, verdicts, filed, stampMs.getAsLong()));
+        CompletableFuture<Search> search = read.thenApply(filed -> {
+            Search begun = new Search(ids, verdicts, filed, stampMs.getAsLong());
+            begun.targets.keySet().removeIf(place -> isRepeat.test(verdicts.get(place)));
+            return begun;
+        });
         // The index reads on the loop what the reads ahead could not. If a file is damaged, a restart repairs it.
         loop.orStop(search);
-        return search.thenCompose(begun -> begun.targets.isEmpty()
+        return search;
+    }
+
+    /** The rest, for a request of so many bytes. The future completes on the loop. */
+    CompletableFuture<Result> finish(Search begun, int bytes) {
+        return begun.targets.isEmpty()
                 ? CompletableFuture.completedFuture(begun.finish())
-                : loop.background(begun::finish));
+                : searches.run(begun.targets.size(), bytes, begun::finish);
     }
 
     private static boolean isRecentVoid(Verdict verdict, long nowMs) {

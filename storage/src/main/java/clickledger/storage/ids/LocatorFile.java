@@ -181,8 +181,8 @@ final class LocatorFile implements Locator {
     @Override
     public List<Match> matches(long[] hashes, boolean clicksOnly) {
         List<Match> matches = new ArrayList<>();
-        for (long hash : hashes) {
-            addMatches(hash, clicksOnly, matches);
+        for (int side = 0; side < (clicksOnly ? 1 : 2); side++) {
+            addMatches(side, hashes, clicksOnly, matches);
         }
         matches.sort(Comparator.comparingInt(Match::row));
         return matches;
@@ -207,9 +207,16 @@ final class LocatorFile implements Locator {
         return decisions;
     }
 
-    private void addMatches(long hash, boolean clicksOnly, List<Match> matches) {
-        for (int side = 0; side < (clicksOnly ? 1 : 2); side++) {
-            byte[] entries = readBucket((side << bucketBits) + HashRange.top(hash, bucketBits));
+    /** The hashes are sorted, so each bucket is read once. */
+    private void addMatches(int side, long[] hashes, boolean clicksOnly, List<Match> matches) {
+        int readBucket = -1;
+        byte[] entries = {};
+        for (long hash : hashes) {
+            int bucket = (side << bucketBits) + HashRange.top(hash, bucketBits);
+            if (bucket != readBucket) {
+                readBucket = bucket;
+                entries = readBucket(bucket);
+            }
             for (int at = 0; at < entries.length; at += ENTRY_BYTES) {
                 long entry = entryAt(entries, at);
                 if (hasHash(entry, hash) && kindOf(entry) != MOVED) {

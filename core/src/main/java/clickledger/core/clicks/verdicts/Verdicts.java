@@ -68,8 +68,13 @@ public final class Verdicts {
 
         /** Whether a void would only repeat another, or follow its retraction. */
         public boolean holdsKey(Verdict verdict) {
+            return holdsKeyFor(verdict, 0);
+        }
+
+        /** The same, for so long from now. */
+        public boolean holdsKeyFor(Verdict verdict, long durationMs) {
             VerdictKey key = keyOf(verdict);
-            return key.holdsVoidAt(stampMs) || key.holdsRetractionAt(stampMs);
+            return key.holdsVoidAt(stampMs + durationMs) || key.holdsRetractionAt(stampMs + durationMs);
         }
 
         /** Whether a retraction would only repeat another. */
