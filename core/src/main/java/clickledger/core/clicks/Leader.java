@@ -221,8 +221,8 @@ final class Leader {
                                         refusedItems += request.verdicts().size();
                                         throw new Refusal(refusal.code(), context.shard() + " " + refusal.getMessage());
                                     }
-                                    String why = context.shard() + " cannot look up clicks now: "
-                                            + refusal.getMessage();
+                                    String why =
+                                            context.shard() + " cannot look up clicks now: " + refusal.getMessage();
                                     throw new Refusal(Refusal.Code.UNAVAILABLE, why);
                                 })
                                 .thenCompose(found -> {
@@ -244,7 +244,8 @@ final class Leader {
 
     /** The key must still be held when the void is stored. The first version of the rules held keys for less long. */
     private boolean isRepeat(Verdict verdict) {
-        return verdict.rulesVersion() > 1 && machine.verdictOutlook().of(verdict.clickId()).holdsKeyFor(verdict, Writes.VerdictGroup.FRESH_MS);
+        return verdict.rulesVersion() > 1
+                && machine.verdictOutlook().of(verdict.clickId()).holdsKeyFor(verdict, Writes.VerdictGroup.FRESH_MS);
     }
 
     /** A void with no time may be of a click that is refused as early, and its wait would end when the cluster time leaps. */

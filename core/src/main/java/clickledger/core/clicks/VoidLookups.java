@@ -1,6 +1,5 @@
 package clickledger.core.clicks;
 
-import java.util.function.Predicate;
 import static clickledger.core.clicks.Writes.VerdictGroup.FRESH_MS;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 import static clickledger.core.model.ClickRules.MAX_AGE_MS;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**

@@ -55,7 +55,9 @@ public final class RuleTable implements Concern {
 
         boolean isBusy() {
             State state = rule.outcome().state();
-            return state == State.APPLYING || state == State.RETRACTING || !work.outbox().isEmpty();
+            return state == State.APPLYING
+                    || state == State.RETRACTING
+                    || !work.outbox().isEmpty();
         }
 
         /** The rule before its first step. */
@@ -161,7 +163,10 @@ public final class RuleTable implements Concern {
 
     /** How many clicks or voids one rule may take in its next step. */
     int rowsAStep() {
-        long busy = runners.keySet().stream().map(this::stored).filter(Stored::isBusy).count();
+        long busy = runners.keySet().stream()
+                .map(this::stored)
+                .filter(Stored::isBusy)
+                .count();
         return (int) Math.ceilDiv(ROWS_AT_ONCE, Math.max(2, busy));
     }
 

@@ -55,17 +55,18 @@ final class Sweep {
     /** Moves the pass on, or starts the next, and gives each shard's clicks that it found on the way: about {@code maxClicks} in all. */
     CompletableFuture<List<List<Attempt>>> step(int maxClicks) {
         CompletableFuture<?> ready = pass.isComplete() ? beginPass() : prepared ? completedFuture(pass) : prepare();
-        return ready.thenCompose(_ -> logs.each(shard -> select(shard, maxClicks))).thenApply(found -> {
-            List<List<Attempt>> clicks = IntStream.range(0, found.size())
-                    .mapToObj(shard -> found.get(shard).attempts().stream()
-                            .filter(click -> isWanted(click, pass.from().get(shard)))
-                            .map(StoredAttempt::attempt)
-                            .toList())
-                    .toList();
-            pass = pass.movedTo(
-                    found.stream().map(Search.Attempts::nextPosition).toList());
-            return clicks;
-        });
+        return ready.thenCompose(_ -> logs.each(shard -> select(shard, maxClicks)))
+                .thenApply(found -> {
+                    List<List<Attempt>> clicks = IntStream.range(0, found.size())
+                            .mapToObj(shard -> found.get(shard).attempts().stream()
+                                    .filter(click -> isWanted(click, pass.from().get(shard)))
+                                    .map(StoredAttempt::attempt)
+                                    .toList())
+                            .toList();
+                    pass = pass.movedTo(
+                            found.stream().map(Search.Attempts::nextPosition).toList());
+                    return clicks;
+                });
     }
 
     private CompletableFuture<?> beginPass() {
@@ -111,8 +112,8 @@ final class Sweep {
         if (at == end || (buckets != null && buckets.length == 0)) {
             return completedFuture(new Search.Attempts(List.of(), end));
         }
-        int limit = Math.min(
-                MAX_CLICKS_A_SHARD, Math.ceilDiv(maxClicks, pass.at().size()));
+        int limit =
+                Math.min(MAX_CLICKS_A_SHARD, Math.ceilDiv(maxClicks, pass.at().size()));
         return logs.ask(shard, new Search.SelectClicks(filter, buckets, at, end, limit));
     }
 

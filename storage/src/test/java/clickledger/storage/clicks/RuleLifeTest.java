@@ -137,7 +137,9 @@ class RuleLifeTest {
         refuse(StoreVerdicts.class, Refusal.Code.OVERLOADED);
         control.loop().run(2000);
 
-        assertThat(list(33, 32).stream().mapToLong(rule -> rule.outcome().voidedClicks()).sum())
+        assertThat(list(33, 32).stream()
+                        .mapToLong(rule -> rule.outcome().voidedClicks())
+                        .sum())
                 .as("voids that are logged and not yet stored")
                 .isEqualTo(20_000);
     }

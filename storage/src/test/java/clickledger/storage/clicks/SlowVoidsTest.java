@@ -35,7 +35,8 @@ class SlowVoidsTest {
     void onlyOtherLargeSearchesAreRefusedMeanwhile() {
         assertThat(shard.store(new Verdict("v", "fresh", Verdict.Action.VOID, null, null, "detector")))
                 .containsExactly(ItemStatus.ACCEPTED);
-        CompletableFuture<Stored> single = shard.send(new StoreVerdicts(oldVoids("single").verdicts().subList(0, 1)));
+        CompletableFuture<Stored> single =
+                shard.send(new StoreVerdicts(oldVoids("single").verdicts().subList(0, 1)));
         assertThatThrownBy(() -> shard.call(oldVoids("vendor-b/suspects.csv"))).hasMessageContaining("still searching");
 
         shard.loop().holdBackground(false);

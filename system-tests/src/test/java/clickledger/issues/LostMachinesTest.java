@@ -1,0 +1,107 @@
+package clickledger.issues;
+
+import static clickledger.contract.Api.click;
+import static clickledger.contract.ManualCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import clickledger.cli.local.Launch;
+import clickledger.cli.local.LocalCluster;
+import clickledger.cli.local.LocalNode;
+import clickledger.contract.ManualCluster;
+import clickledger.testkit.KnownIssue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Confirmed clicks that only one node still holds. */
+@Tag("faults")
+class LostMachinesTest {
+    private static final Instant NOON = Instant.parse("2027-02-01T12:00:00Z");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    @KnownIssue(failsWith = "900 clicks were confirmed, and 600 are billed")
+    void aMachineThatIsPutBackWhileItsWitnessIsAwayErasesNoClick() throws IOException {
+        try (ManualCluster cluster = start()) {
+            LocalNode witness = cluster.local().node(1);
+            LocalNode putBack = cluster.local().node(2);
+            LocalNode behind = cluster.local().node(3);
+            cluster.store("/v1/clicks", clicks("a"));
+            behind.kill();
+            putBack.kill();
+            copy(putBack.directory(), folder.resolve("image"));
+            putBack.start(Launch.PLAIN);
+            cluster.store("/v1/clicks", clicks("b"));
+            cluster.local().kill();
+
+            Files.move(putBack.directory(), folder.resolve("lost"));
+            Files.move(folder.resolve("image"), putBack.directory());
+            putBack.start(Launch.PLAIN);
+            behind.start(Launch.PLAIN);
+            eventually().until(() -> LocalCluster.isReady(behind));
+            eventually()
+                    .until(() -> cluster.node(3).post("/v1/clicks", clicks("c")).status() == 200);
+            witness.start(Launch.PLAIN);
+            eventually().until(() -> LocalCluster.isReady(witness));
+            cluster.setClock(NOON.plus(Duration.ofDays(1)));
+
+            long billed = cluster.awaitSeal("2027-02-01").required("clicks").asLong();
+            assertThat(billed)
+                    .withFailMessage("900 clicks were confirmed, and %d are billed", billed)
+                    .isEqualTo(900);
+        }
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the intact survivor serves")
+    void twoEmptiedDisksOfThreeAreFilledFromTheThird() throws IOException {
+        try (ManualCluster cluster = start()) {
+            cluster.store("/v1/clicks", clicks("a"));
+            List<LocalNode> emptied = cluster.local().nodes().subList(1, 3);
+            emptied.forEach(LocalNode::kill);
+            for (LocalNode node : emptied) {
+                Files.move(node.dataDir(), folder.resolve("lost-" + node.id()));
+                node.start(Launch.PLAIN);
+            }
+            for (LocalNode node : emptied) {
+                eventually()
+                        .ignoreExceptions()
+                        .until(() -> cluster.node(node.id()).get("/v1/status").status() == 200);
+            }
+
+            await("the intact survivor serves")
+                    .atMost(Duration.ofSeconds(30))
+                    .until(() -> cluster.node(1).post("/v1/clicks", clicks("a")).status() == 200);
+        }
+    }
+
+    private ManualCluster start() throws IOException {
+        return new ManualCluster(folder.resolve("cluster"), NOON.toString(), Map.of("shards", "1"));
+    }
+
+    private static List<Map<String, Object>> clicks(String prefix) {
+        return IntStream.range(0, 300)
+                .mapToObj(i -> click(prefix + "-" + i, 1, 1, NOON, 250_000))
+                .toList();
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        }
+    }
+}
