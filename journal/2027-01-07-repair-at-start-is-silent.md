@@ -6,9 +6,9 @@
 
 **Cause.** Only the scrubber, and a replica that had failed at the file, counted repairs.
 
-**Fix.** `Recovery` tells `Trust.repaired` of each file that it fetches or rebuilds, of a copy that cured a lost file, and of a damaged checkpoint that it replaced. A failure at such a file is
+**Fix.** `Recovery` tells `Trust.repaired` of each file that it fetches or rebuilds, of a copy that cured a lost file, and of a damaged checkpoint that it replaced. A damaged log that was set aside was as silent, and is told too. A failure at such a file is
 not counted a second time.
 
 **Cost.** None.
 
-**Tests.** `AbsentFilesTest.aFileThatAStartRepairsIsReported` and `aCheckpointThatAStartReplacesIsReported`.
+**Tests.** The three cases of `AbsentFilesTest` whose names end in `IsReported`.

@@ -78,6 +78,22 @@ class AbsentFilesTest {
     }
 
     @Test
+    void nodesThatStartWhileTheirColdDiskHangsServeButAreNotHealthy() {
+        for (Node node : world.nodes()) {
+            node.crash();
+            COLD.forEach(path -> node.dataDisk().setHanging(path, true));
+        }
+        world.nodes().forEach(Node::start);
+
+        inspector.ask(SHARD, new NumberList.Add(NUMBERS, 0));
+        assertThat(scheduler.runUntil(() -> isHealthy(first), 30_000)).isFalse();
+
+        COLD.forEach(path -> first.dataDisk().setHanging(path, false));
+        await(() -> isHealthy(first));
+        assertThat(first.report().repairedFiles()).isZero();
+    }
+
+    @Test
     void linksWithoutAChecksumOutliveAStartWithoutTheColdDisk() {
         for (Node node : world.nodes()) {
             node.crash();
@@ -187,6 +203,17 @@ class AbsentFilesTest {
     void aCheckpointThatAStartReplacesIsReported() {
         first.crash();
         first.dataDisk().flipBit(SHARD + "/checkpoint");
+        first.start();
+
+        await(() -> isHealthy(first));
+
+        assertThat(first.report().repairedFiles()).isOne();
+    }
+
+    @Test
+    void aDamagedLogThatAStartSetsAsideIsReported() {
+        first.crash();
+        first.dataDisk().paths(SHARD + "/log/.*").forEach(first.dataDisk()::makeUnreadable);
         first.start();
 
         await(() -> isHealthy(first));

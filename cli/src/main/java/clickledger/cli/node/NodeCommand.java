@@ -1,5 +1,6 @@
 package clickledger.cli.node;
 
+import clickledger.cluster.machine.SystemMessages;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.machine.GivingWay;
 import clickledger.server.node.Node;
@@ -40,6 +41,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** Never returns, unless the node fails to start. */
     public static void run(NodeConfig config, Node.Environment environment) throws IOException, InterruptedException {
+        SystemMessages.useEnglish();
         Node node = Node.start(config, environment);
         GivingWay.start();
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));

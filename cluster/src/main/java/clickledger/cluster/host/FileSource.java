@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.storage.disk.ColdCalls;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.cluster.net.Transport;
@@ -90,7 +91,7 @@ final class FileSource {
         CompletableFuture<Done> turn = new CompletableFuture<>();
         waiting.add(turn);
         giveTurns();
-        return turn.thenCompose(_ -> loop.blocking(() -> chunk(read))).whenComplete((_, _) -> {
+        return turn.thenCompose(_ -> loop.blocking(() -> ColdCalls.impatiently(() -> chunk(read)))).whenComplete((_, _) -> {
             readers--;
             giveTurns();
         });

@@ -1,5 +1,6 @@
 package clickledger.cluster.host;
 
+import clickledger.storage.disk.ColdCalls;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.CheckpointPart;
@@ -196,6 +197,7 @@ final class Recovery {
         private boolean ownIsBroken;
 
         private boolean installed;
+        private boolean coldDiskHangs;
 
         /** Whether the walk is at the files of a part that is older than {@link #RECENT_PARTS}. */
         private boolean walksOldPart;
@@ -216,7 +218,7 @@ final class Recovery {
                     installed ? Outcome.COPIED : ownIsBroken ? Outcome.LACKS_FILES : Outcome.WHOLE,
                     List.copyOf(lost),
                     folder.listedFiles().stream()
-                            .filter(file -> !lost.isEmpty() || skipped.contains(file))
+                            .filter(file -> !lost.isEmpty() || coldDiskHangs || skipped.contains(file))
                             .toList());
         }
 
@@ -576,7 +578,7 @@ final class Recovery {
                         Deque<FileRef> unsure = new ArrayDeque<>();
                         for (FileRef file : files.call()) {
                             if (!isSkipped(file) || !folder.hasSizeOf(file)) {
-                                (trusted.test(file) && folder.hasSizeOf(file) ? outcome.here() : unsure).add(file);
+                                (trusted.test(file) && mayHaveSizeOf(file) ? outcome.here() : unsure).add(file);
                             }
                         }
                         return unsure;
@@ -600,6 +602,16 @@ final class Recovery {
                         outcome.here().forEach(file -> present.put(file.name(), file));
                         return outcome;
                     });
+        }
+
+        /** A cold disk that hangs must not keep today's clicks waiting. The census looks again, and reads are checked. */
+        private boolean mayHaveSizeOf(FileRef file) throws IOException {
+            try {
+                return ColdCalls.impatiently(() -> folder.hasSizeOf(file));
+            } catch (ColdCalls.NoAnswerException _) {
+                coldDiskHangs = true;
+                return true;
+            }
         }
 
         private boolean isSkipped(FileRef file) {

@@ -231,6 +231,9 @@ final class ReplicaKeeper {
                 .thenCompose(_ -> recovery.load())
                 .thenCompose(_ -> services.identity().openLog(shard, checkpointBase()))
                 .thenApply(log -> {
+                    services.identity()
+                            .takeDamage(shard)
+                            .ifPresent(damage -> trust.repaired(damage + ", so it set its log aside"));
                     RaftMember member = new RaftMember(shard, log, services.machine(), services.raft());
                     Futures.orLog(member.failure().thenAccept(cause -> endRun(new Ending.Failed(cause))));
                     member.restore(checkpointBase());

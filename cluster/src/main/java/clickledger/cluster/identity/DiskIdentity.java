@@ -1,5 +1,6 @@
 package clickledger.cluster.identity;
 
+import java.util.concurrent.ConcurrentHashMap;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
@@ -47,6 +48,7 @@ public final class DiskIdentity {
     private final int segmentBytes;
     private final Map<ShardId, ReplicaLogs> replicas = new LinkedHashMap<>();
     private final CompletableFuture<List<ShardId>> shards = new CompletableFuture<>();
+    private final Map<ShardId, String> damagedLogs = new ConcurrentHashMap<>();
     private CompletableFuture<?> settling = CompletableFuture.completedFuture(Done.DONE);
     private CompletableFuture<?> saving = CompletableFuture.completedFuture(Done.DONE);
     private boolean syncDue;
@@ -101,6 +103,11 @@ public final class DiskIdentity {
      */
     public CompletableFuture<RaftLog> openLog(ShardId shard, Base checkpoint) {
         return withLogsOf(shard, logs -> logs.open(checkpoint));
+    }
+
+    /** The damage for which {@link #openLog} has set a log aside since the last call. */
+    public Optional<String> takeDamage(ShardId shard) {
+        return Optional.ofNullable(damagedLogs.remove(shard));
     }
 
     /** Deletes the logs that were set aside, once the replica serves as a voter. */
@@ -201,7 +208,7 @@ public final class DiskIdentity {
     }
 
     private ShardLogs stored(ShardId shard) {
-        return new ShardLogs(machine.data(), marks, label.node(), shard);
+        return new ShardLogs(machine.data(), marks, label.node(), shard, damage -> damagedLogs.put(shard, damage));
     }
 
     private void keepUp() {

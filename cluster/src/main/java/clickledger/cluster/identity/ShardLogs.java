@@ -1,5 +1,6 @@
 package clickledger.cluster.identity;
 
+import java.util.function.Consumer;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.RecoveredLog;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * The logs that this disk has of one shard: the current one, and those that were set aside. The methods that throw wait for
  * the disk, and need one caller at a time. A crash at any step leaves work that the next call does.
  */
-record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
+record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<String> onDamage) {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLogs.class);
 
     /** A disk that keeps failing must not fill up with them. */
@@ -151,6 +152,7 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard) {
             problem = objection.get();
         } catch (UnreadableException e) {
             problem = String.valueOf(e.getMessage());
+            onDamage.accept(problem);
         }
         marks.sync();
         data.rename(current().path(), path);

@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import clickledger.storage.disk.ColdCalls;
 import clickledger.core.io.FileStore;
 import clickledger.storage.disk.ColdFolder;
 import clickledger.storage.disk.DirectFile;
@@ -68,7 +69,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public byte[] read(String path, long offset, int length) throws IOException {
-        return reading(path, file -> {
+        return readingThrough(path, file -> {
             byte[] bytes = new byte[length];
             try (FileChannel channel = FileChannel.open(file)) {
                 for (int done = 0; done < length; ) {
@@ -93,7 +94,7 @@ public final class LocalDisk implements Disk {
     @Override
     public void checksum(String path, long offset, int length, CRC32C crc) throws IOException {
         int unitBytes = blockBytes();
-        reading(path, file -> {
+        readingThrough(path, file -> {
             ByteBuffer piece = takeBuffer();
             // A link leads to a cold folder, which may be on a file system that has no direct I/O.
             try (FileChannel channel =
@@ -216,9 +217,11 @@ public final class LocalDisk implements Disk {
         BasicFileAttributes file = attributes(path).orElse(null);
         if (file != null && file.isSymbolicLink()) {
             try {
-                file = Files.readAttributes(resolve(path), BasicFileAttributes.class);
+                file = ColdCalls.call(() -> Files.readAttributes(resolve(path), BasicFileAttributes.class));
             } catch (NoSuchFileException _) {
                 return -1;
+            } catch (ColdCalls.NoAnswerException e) {
+                throw new UncheckedIOException(e);
             } catch (IOException e) {
                 // A cold disk may stay so for long, and must not keep a replica from starting with copies.
                 throw new UncheckedIOException(new UnreadableException(describe(path), e.toString()));
@@ -267,8 +270,13 @@ public final class LocalDisk implements Disk {
         }
     }
 
+    /** For a path that may be a link into a cold folder. */
+    private <T> T readingThrough(String path, Read<T> read) throws IOException {
+        return Files.isSymbolicLink(resolve(path)) ? ColdCalls.call(() -> reading(path, read)) : reading(path, read);
+    }
+
     /**
-     * Tells damage from a passing error. For a failure to open or list, Java has only the system's words. Any failed read of an open
+     * Tells damage from a passing error. For a failure to open or list, Java has only {@link SystemMessages the system's words}. Any failed read of an open
      * file is damage: direct I/O passes on the device's own error, such as ENODATA for a bad sector.
      */
     private <T> T reading(String path, Read<T> read) throws IOException {

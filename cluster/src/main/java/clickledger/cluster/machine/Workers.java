@@ -1,5 +1,6 @@
 package clickledger.cluster.machine;
 
+import clickledger.storage.disk.ColdCalls;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -11,15 +12,17 @@ import java.util.concurrent.TimeUnit;
  * The threads that a node's replicas share.
  *
  * @param background for long computing and writing
- * @param queries for reads that a client waits for. They are many, so that each caller can have a few to itself.
+ * @param queries for reads that a client waits for. They are many, so that each caller can have a few to itself,
+ *     and none waits long for a cold disk.
  * @param blocking for work that mostly waits for a disk; each user bounds its own share
  */
 record Workers(ExecutorService background, ExecutorService queries, ExecutorService blocking) implements AutoCloseable {
     static Workers create() {
         int cores = Runtime.getRuntime().availableProcessors();
+        ThreadFactory queryThreads = new LowPriorityThreads("query", 5);
         return new Workers(
                 bounded(named("background"), Math.max(4, cores), 65_536),
-                bounded(new LowPriorityThreads("query", 5), Math.max(24, cores), 4096),
+                bounded(task -> queryThreads.newThread(() -> ColdCalls.runImpatiently(task)), Math.max(24, cores), 4096),
                 Executors.newCachedThreadPool(named("blocking")));
     }
 

@@ -1,5 +1,7 @@
 package clickledger.cluster.machine;
 
+import clickledger.storage.disk.ColdCalls;
+import java.io.UncheckedIOException;
 import clickledger.core.io.FileStore;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -110,6 +112,11 @@ public final class SimulatedDisk implements Disk {
 
     public void bringTargetsBack() {
         files.values().forEach(file -> file.dangling = false);
+    }
+
+    /** Asking for its size then ends as it does for a caller that doesn't wait for a cold disk. */
+    public void setHanging(String path, boolean hanging) {
+        files.get(path).hanging = hanging;
     }
 
     /** Makes the file a link to a name without a checksum. */
@@ -319,6 +326,9 @@ public final class SimulatedDisk implements Disk {
     public long sizeBytes(String path) {
         requirePower();
         SimulatedFile file = files.get(path);
+        if (file != null && file.hanging) {
+            throw new UncheckedIOException(new ColdCalls.NoAnswerException());
+        }
         return file == null || file.dangling ? -1 : file.size;
     }
 

@@ -18,6 +18,9 @@ final class SimulatedFile {
 
     boolean unvouched;
 
+    /** Whether it is a link into a cold disk that doesn't answer. */
+    boolean hanging;
+
     long serial;
 
     /** A name under which every read fails, or null. */

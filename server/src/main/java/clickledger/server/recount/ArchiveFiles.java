@@ -1,5 +1,7 @@
 package clickledger.server.recount;
 
+import java.nio.file.Path;
+import clickledger.storage.disk.ColdCalls;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
@@ -43,9 +45,16 @@ public final class ArchiveFiles {
         if (!NAME.matcher(request.name()).matches()) {
             throw new Refusal(Refusal.Code.NOT_FOUND, "that is not the name of an archive file");
         }
-        try (InputStream in = Files.newInputStream(archives.file(request.shard(), request.name()))) {
-            in.skipNBytes(request.offset());
-            return new Piece(in.readNBytes(PIECE_BYTES));
+        Path file = archives.file(request.shard(), request.name());
+        ColdCalls.Call<Piece> read = () -> {
+            try (InputStream in = Files.newInputStream(file)) {
+                in.skipNBytes(request.offset());
+                return new Piece(in.readNBytes(PIECE_BYTES));
+            }
+        };
+        try {
+            // A virtual thread that waits for a file holds one of the few threads that carry them all.
+            return Files.isSymbolicLink(file) ? ColdCalls.impatiently(() -> ColdCalls.call(read)) : read.call();
         } catch (NoSuchFileException _) {
             throw new Refusal(Refusal.Code.NOT_FOUND, "this replica of " + request.shard() + " has no such file");
         } catch (IOException e) {

@@ -2,6 +2,8 @@ package clickledger.storage.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.NoSuchFileException;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -25,18 +27,31 @@ import java.util.zip.CheckedOutputStream;
 public final class ColdFolder implements AutoCloseable {
     private static final Pattern COLD_NAME = Pattern.compile(".*\\.crc-\\p{XDigit}{8}(\\.[\\w-]*)?");
 
+    private final Path dataDir;
     private final DiskFileStore store;
-    private final boolean relativeLinks;
 
-    /** Links within {@code dataDir} are relative, so that a copy of that folder is whole by itself. */
-    public ColdFolder(Path directory, Path dataDir) {
-        store = new DiskFileStore(directory, directory.resolveSibling(directory.getFileName() + ".drafts"));
-        relativeLinks = directory.startsWith(dataDir);
+    /** Both paths must be absolute and normalized. */
+    public ColdFolder(Path directory, Path dataDir) throws IOException {
+        this.dataDir = dataDir;
+        store = ColdCalls.call(
+                () -> new DiskFileStore(directory, directory.resolveSibling(directory.getFileName() + ".drafts")));
     }
 
-    /** Whether the file has yet to move: it is on the data disk, or {@link #isUnvouched}. */
-    public static boolean isDue(Path file) {
-        return Files.isRegularFile(file, NOFOLLOW_LINKS) || isUnvouched(file);
+    /** Whether the file has yet to move to that cold folder: it is on the data disk, or {@link #isElsewhere}. */
+    public static boolean isDue(Path file, Path directory) throws IOException {
+        try {
+            return Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS)
+                            .isRegularFile()
+                    || isElsewhere(file, directory);
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
+    /** Whether it is a link into an earlier cold folder, or {@link #isUnvouched}. */
+    public static boolean isElsewhere(Path file, Path directory) throws IOException {
+        return Files.isSymbolicLink(file)
+                && (isUnvouched(file) || !directory.equals(targetOf(file).getParent()));
     }
 
     /**
@@ -54,10 +69,24 @@ public final class ColdFolder implements AutoCloseable {
         }
     }
 
-    /** Moves one file, or throws {@link DamagedFileException} if it hasn't the expected bytes. */
-    public void take(Path hot, FileRef expected) throws IOException {
+    /**
+     * Moves one file, or throws {@link DamagedFileException} if it hasn't the expected bytes. It returns false for a link whose
+     * target is out of reach.
+     */
+    public boolean take(Path hot, FileRef expected) throws IOException {
+        Path earlier = Files.isSymbolicLink(hot) ? targetOf(hot) : null;
+        if (earlier != null && !ColdCalls.call(() -> Files.isRegularFile(earlier))) {
+            return false;
+        }
         String name = coldName(expected);
-        try (FileStore.Sink sink = store.create(name)) {
+        // It takes no turn, or the data disk's large files would all wait for the cold disk.
+        DraftFile.Opener opener = path -> new DraftFile.Cached(
+                path,
+                piece -> ColdCalls.call(() -> {
+                    piece.write();
+                    return path;
+                }));
+        try (FileStore.Sink sink = ColdCalls.call(() -> store.create(name, opener))) {
             CRC32C crc = new CRC32C();
             if (copy(hot, new CheckedOutputStream(sink, crc)) != expected.sizeBytes()
                     || (int) crc.getValue() != expected.crc32c()) {
@@ -67,19 +96,38 @@ public final class ColdFolder implements AutoCloseable {
                 }
                 throw new DamagedFileException(expected.name(), "it fails its checksum");
             }
-            sink.finish();
+            ColdCalls.call(sink::finish);
         }
-        Path cold = store.directory().resolve(name);
-        Path drafts = Files.createDirectories(WorkingFiles.draftsOf(hot.resolveSibling("")));
+        Path directory = store.directory();
+        Path cold = directory.resolve(name);
+        Path folder = hot.toAbsolutePath().normalize().resolveSibling("");
+        Path drafts = Files.createDirectories(WorkingFiles.draftsOf(folder));
         Path link = DiskFileStore.draftOf(drafts.resolve(hot.getFileName()));
-        Files.createSymbolicLink(link, relativeLinks ? hot.resolveSibling("").relativize(cold) : cold);
-        if (isDue(hot)) {
-            Durable.move(link, hot);
-        } else {
+        // Links within the data folder are relative, so that a copy of that is whole by itself.
+        Files.createSymbolicLink(link, directory.startsWith(dataDir) ? folder.relativize(cold) : cold);
+        if (!isDue(hot, directory)) {
             // The replica has merged the file into another meanwhile.
             Files.delete(link);
             store.delete(name);
+            return true;
         }
+        Durable.move(link, hot);
+        // A copy of the node may still need a folder outside, and two paths may lead to one folder.
+        if (earlier != null && isOwn(earlier) && !Files.isSameFile(earlier, cold)) {
+            Files.delete(earlier);
+        }
+        return true;
+    }
+
+    private boolean isOwn(Path coldFile) {
+        return coldFile.startsWith(dataDir)
+                && COLD_NAME.matcher(coldFile.toString()).matches();
+    }
+
+    private static Path targetOf(Path link) throws IOException {
+        return link.toAbsolutePath()
+                .resolveSibling(Files.readSymbolicLink(link))
+                .normalize();
     }
 
     /** A file that can never be opened needs a repair too, and must not hold up the others. */

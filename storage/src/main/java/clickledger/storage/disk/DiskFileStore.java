@@ -1,11 +1,13 @@
 package clickledger.storage.disk;
 
+import java.io.InterruptedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Refusal;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +26,6 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A folder of immutable files, of which a bounded number are open at a time in the whole process. */
 public final class DiskFileStore implements FileStore, AutoCloseable {
@@ -41,15 +42,22 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     private static final Duration IDLE_FILE_CLOSES = Duration.ofMinutes(5);
 
     /** Shared by all folders, since one page of a ledger's years reads thousands of files while most folders need few. */
-    private static final LoadingCache<OpenFile, FileChannel> OPEN = Caffeine.newBuilder()
+    private static final Cache<OpenFile, Opened> OPEN = Caffeine.newBuilder()
             .maximumSize(Descriptors.FOR_CACHED_FILES)
             .expireAfterAccess(IDLE_FILE_CLOSES)
             .scheduler(Scheduler.systemScheduler())
             .executor(Runnable::run)
-            .<OpenFile, FileChannel>removalListener((_, channel, _) -> closeChannel(channel))
-            .build(file -> file.store().openChannel(file.name()));
+            .<OpenFile, Opened>removalListener((_, opened, _) -> Objects.requireNonNull(opened).close())
+            .build();
 
     private record OpenFile(DiskFileStore store, String name) {}
+
+    /** The cache opens and closes under its locks, which must never wait for a cold disk. So a cold file is opened by its reader. */
+    private record Opened(CompletableFuture<FileChannel> channel, boolean cold) {
+        void close() {
+            var _ = channel.thenAcceptAsync(DiskFileStore::closeChannel, cold ? ColdCalls::later : Runnable::run);
+        }
+    }
 
     private final Path directory;
 
@@ -85,7 +93,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
 
     @Override
     public Sink create(String name) {
-        return create(name, DraftFile.Cached::new);
+        return create(name, path -> new DraftFile.Cached(path, Turns::take));
     }
 
     @Override
@@ -93,7 +101,7 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         return create(name, DraftFile.Uncached::new);
     }
 
-    private Sink create(String name, DraftFile.Opener opener) {
+    Sink create(String name, DraftFile.Opener opener) {
         try {
             return new DiskSink(opener, draftOf(drafts.resolve(path(name).getFileName())), path(name), () -> {
                 justDeleted.invalidate(name);
@@ -109,18 +117,22 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
     public void read(String name, long position, byte[] into, int offset, int length) {
         OpenFile file = new OpenFile(this, name);
         for (int done = 0; done < length; ) {
-            FileChannel channel = OPEN.get(file);
+            Opened opened = OPEN.get(file, _ -> open(name));
             try {
                 ByteBuffer piece = ByteBuffer.wrap(into, offset + done, Math.min(length - done, MAX_READ_BYTES));
-                int read = channel.read(piece, position + done);
+                int read = opened.cold()
+                        ? readCold(name, opened, piece, position + done)
+                        : opened.channel().join().read(piece, position + done);
                 if (read < 0) {
                     throw new DamagedFileException(name, "it is too short");
                 }
                 done += read;
-            } catch (ClosedByInterruptException e) {
+            } catch (ColdCalls.NoAnswerException e) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "cannot read " + name + ": " + e.getMessage());
+            } catch (ClosedByInterruptException | InterruptedIOException e) {
                 throw new UncheckedIOException(e);
             } catch (ClosedChannelException _) {
-                OPEN.asMap().remove(file, channel);
+                OPEN.asMap().remove(file, opened);
             } catch (IOException e) {
                 throw new DamagedFileException(name, e.toString());
             }
@@ -199,6 +211,27 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         return directory.resolve(name);
     }
 
+    private Opened open(String name) {
+        return Files.isSymbolicLink(path(name))
+                ? new Opened(new CompletableFuture<>(), true)
+                : new Opened(CompletableFuture.completedFuture(openChannel(name)), false);
+    }
+
+    private int readCold(String name, Opened opened, ByteBuffer into, long position) throws IOException {
+        ByteBuffer own = ByteBuffer.allocate(into.remaining());
+        int read = ColdCalls.call(() -> {
+            if (!opened.channel().isDone()) {
+                FileChannel channel = openChannel(name);
+                if (!opened.channel().complete(channel)) {
+                    channel.close();
+                }
+            }
+            return opened.channel().join().read(own, position);
+        });
+        into.put(own.flip());
+        return read;
+    }
+
     private FileChannel openChannel(String name) {
         try {
             return FileChannel.open(path(name));
@@ -211,11 +244,9 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
         }
     }
 
-    private static void closeChannel(@Nullable FileChannel channel) {
+    private static void closeChannel(FileChannel channel) {
         try {
-            if (channel != null) {
-                channel.close();
-            }
+            channel.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -16,6 +16,11 @@ interface DraftFile extends Closeable {
         DraftFile open(Path path) throws IOException;
     }
 
+    /** Runs the sync that follows each piece of a large file. */
+    interface Syncer {
+        void sync(Turns.Piece piece) throws IOException;
+    }
+
     void write(byte[] bytes, int offset, int length) throws IOException;
 
     /** Makes all that was written durable. */
@@ -27,9 +32,11 @@ interface DraftFile extends Closeable {
 
         private final FileChannel channel;
         private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+        private final Syncer syncer;
         private long sizeBytes;
 
-        Cached(Path path) throws IOException {
+        Cached(Path path, Syncer syncer) throws IOException {
+            this.syncer = syncer;
             channel = FileChannel.open(path, CREATE_NEW, WRITE);
         }
 
@@ -42,7 +49,7 @@ interface DraftFile extends Closeable {
                 if (!buffer.hasRemaining()) {
                     drain();
                     if (sizeBytes % Turns.PIECE_BYTES == 0) {
-                        Turns.take(() -> channel.force(false));
+                        syncer.sync(() -> channel.force(false));
                     }
                 }
             }

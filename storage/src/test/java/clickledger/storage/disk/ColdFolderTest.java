@@ -3,6 +3,8 @@ package clickledger.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.FutureTask;
+import java.time.Duration;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -105,11 +107,11 @@ class ColdFolderTest {
     @Test
     void aFileUnderANameWithoutAChecksumIsMovedAgainAndLeftToItsOtherUsers() throws IOException {
         Path shared = linkToSharedFile(CONTENT);
-        assertThat(ColdFolder.isDue(hot)).isTrue();
+        assertThat(ColdFolder.isDue(hot, folder.resolve("cold"))).isTrue();
 
         move(folder.resolve("cold"));
 
-        assertThat(ColdFolder.isDue(hot)).isFalse();
+        assertThat(ColdFolder.isDue(hot, folder.resolve("cold"))).isFalse();
         Files.write(shared, OTHER_CONTENT, StandardOpenOption.TRUNCATE_EXISTING);
         assertThat(hot).hasBinaryContent(CONTENT);
     }
@@ -125,6 +127,48 @@ class ColdFolderTest {
             store.delete("old");
         }
         assertThat(shared).hasBinaryContent(OTHER_CONTENT);
+    }
+
+    /** So a cold disk that hangs in a sync holds no turn either. */
+    @Test
+    void aLargeFileMovesWithoutTheDataDisksTurn() throws IOException {
+        try (DiskFileStore store = new DiskFileStore(hot.getParent());
+                FileStore.Sink sink = store.create("old")) {
+            sink.write(new byte[3 * Turns.PIECE_BYTES]);
+            file = sink.finish();
+        }
+        FutureTask<Path> moving = new FutureTask<>(() -> {
+            move(folder.resolve("cold"));
+            return hot;
+        });
+
+        Turns.take(() -> {
+            Thread.ofPlatform().daemon().start(moving);
+            assertThat(moving).succeedsWithin(Duration.ofMinutes(1));
+        });
+
+        assertThat(hot).isSymbolicLink();
+    }
+
+    @Test
+    void aFileMovesOnToANewColdFolderAndFreesOnlyWhatIsInTheDataFolder() throws IOException {
+        move(data.resolve("cold"));
+
+        move(folder.resolve("second"));
+        assertThat(data.resolve("cold")).isEmptyDirectory();
+
+        move(folder.resolve("third"));
+        assertThat(folder.resolve("second")).isNotEmptyDirectory();
+        assertThat(hot.toRealPath()).hasParent(folder.resolve("third")).hasBinaryContent(CONTENT);
+    }
+
+    @Test
+    void anotherPathToTheSameColdFolderDeletesNothing() throws IOException {
+        move(data.resolve("cold"));
+
+        move(Files.createSymbolicLink(folder.resolve("alias"), data.resolve("cold")));
+
+        assertThat(hot).hasBinaryContent(CONTENT);
     }
 
     private Path linkToSharedFile(byte[] content) throws IOException {

@@ -1,5 +1,6 @@
 package clickledger.server.admin.retention;
 
+import java.util.ArrayList;
 import clickledger.cluster.host.ColdProgress;
 import clickledger.cluster.host.ColdProgress.Position;
 import clickledger.cluster.machine.LocalDisk;
@@ -45,15 +46,28 @@ final class ColdMover {
     /** A ledger has only a few files a day, so each start looks at them once. */
     private final Map<ShardId, Set<FileRef>> seenLedgerFiles = new HashMap<>();
 
+    /** The shards of which it has seen, since the node's start, whether their files lie in an earlier cold folder. */
+    private final Set<ShardId> compared = new HashSet<>();
+
+    /** Where it has gone on past a link whose target was away. The stored position stays, so that the next start comes back. */
+    private final Map<ShardId, Position> pastAbsentFile = new HashMap<>();
+
+    private boolean metAbsentFile;
+
     ColdMover(ReplicaHost host, Path dataDir, Path coldDir, int firstPeriod) {
         this.host = host;
-        this.dataDir = dataDir;
-        this.coldDir = coldDir;
+        this.dataDir = dataDir.toAbsolutePath().normalize();
+        this.coldDir = coldDir.toAbsolutePath().normalize();
         this.firstPeriod = firstPeriod;
     }
 
     Path coldDir() {
         return coldDir;
+    }
+
+    /** Whether the shard has a replica here, be it one that is still being copied. */
+    boolean hasFilesOf(ShardId shard) {
+        return Files.isDirectory(host.file(shard, ""));
     }
 
     /** Returns how many files it moved. */
@@ -74,6 +88,11 @@ final class ColdMover {
     private int moveArchive(ColdProgress progress, int throughPeriod) throws IOException {
         ShardId shard = progress.shard();
         Position position = positionOf(progress);
+        if (!compared.contains(shard) && beginsElsewhere(shard, position)) {
+            position = restart(progress);
+        }
+        compared.add(shard);
+        position = pastAbsentFile.getOrDefault(shard, position);
         int moved = 0;
         for (String name : progress.arrivals()) {
             if (isBehind(position, name)) {
@@ -89,13 +108,29 @@ final class ColdMover {
         for (int period = position.nextPeriod(); period <= throughPeriod; period++) {
             List<FileRef> files = filesOfDay(shard, ArchiveNames.ofDay(period));
             if (!files.isEmpty()) {
+                metAbsentFile = pastAbsentFile.containsKey(shard);
                 moved += move(shard, files);
                 long endSegment = ArchiveNames.lastSegmentOf(files).orElse(position.endSegment() - 1) + 1;
                 position = new Position(period + 1, endSegment);
-                progress.write(position);
+                if (metAbsentFile) {
+                    pastAbsentFile.put(shard, position);
+                } else {
+                    progress.write(position);
+                }
             }
         }
         return moved;
+    }
+
+    /** Files move in order, so the oldest shows whether {@code cold.dir} has changed. */
+    private boolean beginsElsewhere(ShardId shard, Position position) throws IOException {
+        for (int period = firstPeriod; period < position.nextPeriod(); period++) {
+            List<FileRef> files = filesOfDay(shard, ArchiveNames.ofDay(period));
+            if (!files.isEmpty()) {
+                return ColdFolder.isElsewhere(host.file(shard, files.getFirst().name()), coldDirOf(shard));
+            }
+        }
+        return false;
     }
 
     /** The files that are kept for ever have either a segment or a period in their names. */
@@ -125,10 +160,12 @@ final class ColdMover {
 
     private Position positionOf(ColdProgress progress) throws IOException {
         Optional<Position> stored = progress.read();
-        if (stored.isPresent()) {
-            return stored.get();
-        }
+        return stored.isPresent() ? stored.get() : restart(progress);
+    }
+
+    private Position restart(ColdProgress progress) throws IOException {
         seenLedgerFiles.remove(progress.shard());
+        pastAbsentFile.remove(progress.shard());
         Position start = new Position(firstPeriod, 0);
         progress.write(start);
         return start;
@@ -149,23 +186,33 @@ final class ColdMover {
 
     /** A file that is damaged stays, and comes up again when its repair has arrived. */
     private int move(ShardId shard, List<FileRef> files) throws IOException {
-        List<FileRef> hot = files.stream()
-                .filter(file -> ColdFolder.isDue(host.file(shard, file.name())))
-                .toList();
-        if (hot.isEmpty()) {
+        List<FileRef> due = new ArrayList<>();
+        for (FileRef file : files) {
+            if (ColdFolder.isDue(host.file(shard, file.name()), coldDirOf(shard))) {
+                due.add(file);
+            }
+        }
+        if (due.isEmpty()) {
             return 0;
         }
         int moved = 0;
-        try (ColdFolder cold = new ColdFolder(coldDir.resolve(shard.toString()), dataDir)) {
-            for (FileRef file : hot) {
+        try (ColdFolder cold = new ColdFolder(coldDirOf(shard), dataDir)) {
+            for (FileRef file : due) {
                 try {
-                    cold.take(host.file(shard, file.name()), file);
-                    moved++;
+                    if (cold.take(host.file(shard, file.name()), file)) {
+                        moved++;
+                    } else {
+                        metAbsentFile = true;
+                    }
                 } catch (DamagedFileException _) {
                     host.reportDamage(shard, file.name());
                 }
             }
         }
         return moved;
+    }
+
+    private Path coldDirOf(ShardId shard) {
+        return coldDir.resolve(shard.toString());
     }
 }

@@ -3,7 +3,6 @@ package clickledger.server.admin.retention;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.net.ReplicaHost;
-import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Request;
@@ -36,16 +35,14 @@ public final class Retention implements AutoCloseable {
     private final ClusterSpec spec;
     private final long hotMs;
     private final Shards shards;
-    private final ReplicaHost host;
     private final ColdMover mover;
     private int throughPeriod;
 
     /** So that a cold folder which stays unwritable fills no log. */
     private final Set<ShardId> failing = new HashSet<>();
 
-    private Retention(NodeConfig config, Shards shards, ReplicaHost host) {
+    Retention(NodeConfig config, Shards shards, ReplicaHost host) {
         this.shards = shards;
-        this.host = host;
         spec = config.spec();
         hotMs = config.settings().get(Setting.RETENTION_HOT).toMillis();
         mover = new ColdMover(host, config.dataDir(), config.coldDir(), spec.firstPeriod());
@@ -58,25 +55,38 @@ public final class Retention implements AutoCloseable {
         return retention;
     }
 
+    /** On a cold disk that hangs, even the interrupt may never return. A move that is cut off loses nothing. */
     @Override
     public void close() {
-        thread.shutdownNow();
-        thread.close();
+        Thread.ofPlatform().name("retention-stop").daemon().start(thread::shutdownNow);
+        try {
+            if (!thread.awaitTermination(TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+                LOG.warn("the node stops amid a move to {}, which doesn't answer", mover.coldDir());
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void poll() {
         try {
             advance();
             if (throughPeriod >= spec.firstPeriod()) {
-                for (ReplicaReport replica : host.reports()) {
-                    move(replica.shard());
-                }
+                moveThrough(throughPeriod);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         } catch (RuntimeException e) {
             // Thrown further, it would end the polling for good.
             LOG.error("cannot look for files to move", e);
+        }
+    }
+
+    void moveThrough(int period) throws InterruptedException {
+        for (ShardId shard : spec.allShards()) {
+            if (mover.hasFilesOf(shard)) {
+                move(shard, period);
+            }
         }
     }
 
@@ -91,16 +101,16 @@ public final class Retention implements AutoCloseable {
         }
     }
 
-    private void move(ShardId shard) throws InterruptedException {
+    private void move(ShardId shard, int period) throws InterruptedException {
         try {
-            int moved = mover.move(shard, throughPeriod);
+            int moved = mover.move(shard, period);
             failing.remove(shard);
             if (moved > 0) {
                 LOG.info(
                         "{}: {} files up to {} have moved to {}",
                         shard,
                         moved,
-                        BillingCalendar.name(throughPeriod),
+                        BillingCalendar.name(period),
                         mover.coldDir());
             }
         } catch (ExecutionException | TimeoutException e) {

@@ -2,6 +2,13 @@ package clickledger.server.admin.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.config.ClusterDefinition;
+import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.Setting;
+import clickledger.cluster.config.Settings;
+import java.util.Map;
+import java.time.Instant;
 import clickledger.cluster.host.ColdProgress;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.net.ReplicaHost;
@@ -45,10 +52,13 @@ class ColdMoverTest {
         assertThat(started().move(CLICKS, DAYS - 2)).isEqualTo(DAYS - 1);
         lookedAt.clear();
 
-        assertThat(started().move(CLICKS, DAYS - 2)).isZero();
-        assertThat(lookedAt).isEmpty();
+        ColdMover mover = started();
+        assertThat(mover.move(CLICKS, DAYS - 2)).isZero();
+        // The oldest file shows whether the cold folder is still the same.
+        assertThat(lookedAt).containsExactly(attempts(0), ArchiveNames.ofDay(0));
+        lookedAt.clear();
 
-        assertThat(started().move(CLICKS, DAYS - 1)).isOne();
+        assertThat(mover.move(CLICKS, DAYS - 1)).isOne();
         assertThat(lookedAt).containsExactly(attempts(DAYS - 1), ArchiveNames.ofDay(DAYS - 1));
     }
 
@@ -66,7 +76,7 @@ class ColdMoverTest {
         lookedAt.clear();
 
         assertThat(started().move(CLICKS, 1)).isOne();
-        assertThat(lookedAt).containsExactly(attempts(0));
+        assertThat(lookedAt).containsExactly(attempts(0), ArchiveNames.ofDay(0));
         assertThat(progress(CLICKS).arrivals()).isEmpty();
         assertThat(started().move(CLICKS, 2)).isOne();
     }
@@ -113,8 +123,60 @@ class ColdMoverTest {
         assertThat(lookedAt).containsExactly("statement-0", "statement-2");
     }
 
+    @Test
+    void filesThatAreColdAlreadyMoveToANewColdFolderOnce() throws Exception {
+        writeDay(1);
+        writeDay(2);
+        statements.add(write(LEDGER, "statement-0"));
+        started().move(CLICKS, 2);
+        started().move(LEDGER, 2);
+
+        assertThat(startedWith("new").move(CLICKS, 2)).isEqualTo(2);
+        assertThat(startedWith("new").move(LEDGER, 2)).isOne();
+
+        assertThat(host.file(CLICKS, attempts(2)).toRealPath()).hasParent(data.resolve("new/click-0"));
+        assertThat(data.resolve("cold/click-0")).isEmptyDirectory();
+        assertThat(startedWith("new").move(CLICKS, 2)).isZero();
+    }
+
+    @Test
+    void aLinkWhoseTargetIsAwayHoldsUpNoOtherFileAndMovesAtALaterStart() throws Exception {
+        writeDay(0);
+        writeDay(1);
+        started().move(CLICKS, 1);
+        writeDay(2);
+        Path target = host.file(CLICKS, attempts(1)).toRealPath();
+        Files.move(target, data.resolve("away"));
+
+        assertThat(startedWith("new").move(CLICKS, 2)).isEqualTo(2);
+
+        Files.move(data.resolve("away"), target);
+        assertThat(startedWith("new").move(CLICKS, 2)).isOne();
+    }
+
+    /** A host has no report of a replica that has moved to it, until that serves. */
+    @Test
+    void aReplicaThatIsStillBeingCopiedShedsItsOldFiles() throws Exception {
+        Settings settings = new Settings(Map.of("shards", "1", "replicas", "1"), Setting.OF_CLUSTER);
+        ClusterDefinition cluster = ClusterDefinition.create(
+                settings, List.of(new Member(1, "127.0.0.1:1", "", "")), Instant.EPOCH, new byte[32], false);
+        NodeConfig config = new NodeConfig(
+                data, cluster, new Settings(Map.of("node.id", "1", "data.dir", data.toString()), Setting.OF_NODE));
+        writeDay(0);
+
+        try (Retention retention = new Retention(config, null, host)) {
+            retention.moveThrough(0);
+        }
+
+        assertThat(host.file(CLICKS, attempts(0))).isSymbolicLink();
+    }
+
     private ColdMover started() {
-        return new ColdMover(host, data, data.resolve("cold"), 0);
+        return startedWith("cold");
+    }
+
+    private ColdMover startedWith(String coldDir) {
+        return new ColdMover(host, data, data.resolve(coldDir), 0);
     }
 
     private ColdProgress progress(ShardId shard) {
@@ -167,7 +229,7 @@ class ColdMoverTest {
 
         @Override
         public List<ReplicaReport> reports() {
-            throw new UnsupportedOperationException();
+            return List.of();
         }
 
         @Override
