@@ -34,6 +34,8 @@ import java.util.stream.Stream;
 final class DiskFaults {
     private static final String LOG_FILES = ".*/log/.*";
 
+    private static final long STATUS_POLL_MS = 50;
+
     private final World world;
     private final Scheduler scheduler;
     private final boolean moving;
@@ -229,19 +231,24 @@ final class DiskFaults {
                 .flatMap(DiskFaults::coldFiles)
                 .filter(_ -> scheduler.chance(share))
                 .forEach(node.dataDisk()::takeTargetAway);
-        unsound.put(node, () -> {
-            boolean healthy = isHealthy(node);
-            scheduler.check(
-                    !healthy
-                            || replicas.stream()
-                                    .filter(Member::serving)
-                                    .flatMap(DiskFaults::coldFiles)
-                                    .allMatch(path -> node.dataDisk().sizeBytes(path) >= 0),
-                    Invariant.HEALTHY_IS_WHOLE,
-                    () -> "node " + node.id() + " seems healthy without its cold files");
-            return healthy;
-        });
+        unsound.put(node, () -> false);
+        awaitStatus(node, replicas);
         soon.accept(node::start);
+    }
+
+    private void awaitStatus(Node node, List<Member> replicas) {
+        if (!isHealthy(node)) {
+            scheduler.after(STATUS_POLL_MS, () -> awaitStatus(node, replicas));
+            return;
+        }
+        scheduler.check(
+                replicas.stream()
+                        .filter(Member::serving)
+                        .flatMap(DiskFaults::coldFiles)
+                        .allMatch(path -> node.dataDisk().sizeBytes(path) >= 0),
+                Invariant.HEALTHY_IS_WHOLE,
+                () -> "node " + node.id() + " seems healthy without its cold files");
+        unsound.put(node, () -> true);
     }
 
     private static Stream<String> coldFiles(Member replica) {
