@@ -8,9 +8,9 @@ scrubber learned of the file only from a later checkpoint.
 **Fix.** The waits still end after 10 minutes, since a file that is lost everywhere must block neither the log's trimming nor a new replica. But the replica names the
 file after 20 failed tries (`Replica.overdueFiles`), so `status` says no, and it goes on asking until it has it.
 
-A new replica also votes before it holds these files. That loses nothing by itself; removing a holder on the strength of that vote does. So the cure for that half belongs to
-the removal of voters, and not to their admission, which would need a new format and would leave the shard short of a voter for longer.
+A new replica also votes before it holds these files. That loses nothing by itself; removing a holder on the strength of that vote does. So no live voter
+is removed until those that stay serve. Holding back the admission would need a new format, and would leave the shard short of a voter for longer.
 
 **Cost.** Two small requests a second for each file that is lost everywhere.
 
-**Test.** `ArchiveProtocolTest.aReplicaThatHasStoppedWaitingForACarriedFileNamesItAndGetsItLater`.
+**Tests.** `ArchiveProtocolTest.aReplicaThatHasStoppedWaitingForACarriedFile…` and `aReplicaThatMovesAwayKeepsItsCarriedFiles…`.

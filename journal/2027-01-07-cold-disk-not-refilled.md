@@ -35,5 +35,5 @@ old file (not timed at full size). Each replica makes 9 such calls a second. The
 upgrade is finished `status` names files found absent, but not a census under way. Rot in a file of the right size is still the scrubber's to find.
 
 **Tests.** `AbsentFilesTest` (three cases), and `DiskFaultTest.oldFilesThatGoWhileANodeRuns…`. The random schedules now change cold disks, wait only for the status, and
-check `HEALTHY_IS_WHOLE`. `DiskFaultTest.aDamagedRecentFileIsRepairedWithoutALookAtTheOldOnes` asserted that an absent old file *stays* absent, which is this bug;
+check `HEALTHY_IS_WHOLE`. At first that fault caught nothing in the old code, since the simulated scrubber finds a few files in milliseconds; the node now restarts with a slow one. `DiskFaultTest.aDamagedRecentFileIsRepairedWithoutALookAtTheOldOnes` asserted that an absent old file *stays* absent, which is this bug;
 its successor keeps its other assertions, and demands the file.

@@ -8,6 +8,7 @@
 
 **Fix.** The wait is bounded where the cold disk is called, so it holds for every kind of read. `ColdCalls` runs a query's call on another thread and waits 2 s. While four calls are
 overdue it refuses at once, so few threads hang. The read gets 503. Background work still waits, since an error there would stop the replica on a disk that is merely slow.
+Once any such call has run for 10 s, `status` says that the node gets no answer from its cold disk (from format version 2).
 
 **The same kind, elsewhere.**
 

@@ -3,6 +3,8 @@ package clickledger.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.archive.ArchiveFile;
@@ -344,6 +346,30 @@ class ArchiveProtocolTest {
         assertThat(scheduler.runUntil(() -> DiskFaults.isHealthy(late.node()), 20_000))
                 .isTrue();
         assertThat(late.disk().has(file)).isTrue();
+    }
+
+    @Test
+    void aReplicaThatMovesAwayKeepsItsCarriedFilesUntilItsSuccessorHasThem() {
+        Scheduler time = new Scheduler(1);
+        World four = new World(time, spec(), 4, Product.withRoster(this::open, World.founding(spec(), 4)));
+        Inspector asking = new Inspector(four);
+        List<Member> members = four.group(SHARD).members();
+        Member leaving = members.getFirst();
+        Member successor = four.nodes().stream()
+                .map(node -> four.group(SHARD).on(node.id()))
+                .filter(member -> !members.contains(member))
+                .findAny()
+                .orElseThrow();
+        FileRef file = carriedBy(leaving);
+        asking.ask(SHARD, keep(file, leaving));
+        cannotFetch.add(successor.node().id());
+
+        asking.ask(ShardId.CONTROL, new RosterChange.Assign(leaving.node().id(), Roster.Duty.DRAINED));
+        assertThat(time.runUntil(() -> !leaving.disk().has(file), 90_000)).isFalse();
+
+        cannotFetch.clear();
+        assertThat(time.runUntil(() -> !leaving.disk().has(file), 90_000)).isTrue();
+        assertThat(successor.disk().has(file)).isTrue();
     }
 
     private static boolean names(Member member, FileRef file) {

@@ -232,6 +232,7 @@ final class DiskFaults {
                 .filter(_ -> scheduler.chance(share))
                 .forEach(node.dataDisk()::takeTargetAway);
         unsound.put(node, () -> false);
+        node.setScrubsSlowly(true);
         awaitStatus(node, replicas);
         soon.accept(node::start);
     }
@@ -248,6 +249,7 @@ final class DiskFaults {
                         .allMatch(path -> node.dataDisk().sizeBytes(path) >= 0),
                 Invariant.HEALTHY_IS_WHOLE,
                 () -> "node " + node.id() + " seems healthy without its cold files");
+        node.setScrubsSlowly(false);
         unsound.put(node, () -> true);
     }
 

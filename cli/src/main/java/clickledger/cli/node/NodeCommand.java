@@ -1,8 +1,8 @@
 package clickledger.cli.node;
 
-import clickledger.cluster.machine.SystemMessages;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.machine.GivingWay;
+import clickledger.cluster.machine.SystemMessages;
 import clickledger.server.node.Node;
 import java.io.IOException;
 import java.nio.file.Path;

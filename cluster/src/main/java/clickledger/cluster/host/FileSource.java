@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.storage.disk.ColdCalls;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.cluster.net.Transport;
@@ -10,6 +9,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.ColdCalls;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -91,10 +91,11 @@ final class FileSource {
         CompletableFuture<Done> turn = new CompletableFuture<>();
         waiting.add(turn);
         giveTurns();
-        return turn.thenCompose(_ -> loop.blocking(() -> ColdCalls.impatiently(() -> chunk(read)))).whenComplete((_, _) -> {
-            readers--;
-            giveTurns();
-        });
+        return turn.thenCompose(_ -> loop.blocking(() -> ColdCalls.impatiently(() -> chunk(read))))
+                .whenComplete((_, _) -> {
+                    readers--;
+                    giveTurns();
+                });
     }
 
     private void giveTurns() {

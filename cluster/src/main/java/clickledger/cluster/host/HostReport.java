@@ -26,7 +26,8 @@ public record HostReport(
         List<String> damagedFiles,
         List<Mended> mends,
         List<Halt> halts,
-        @Since(2) boolean checksFiles) {
+        @Since(2) boolean checksFiles,
+        @Since(2) boolean coldDiskHangs) {
 
     /**
      * How often one replica has mended one kind of state, in all of the node's runs.

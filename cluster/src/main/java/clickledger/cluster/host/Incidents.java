@@ -12,6 +12,7 @@ import java.util.Set;
 final class Incidents {
     private long replicaFailures;
     private long repairedFiles;
+    private boolean coldDiskHangs;
     private final Map<ShardId, Map<Finder, List<String>>> unrepaired = new HashMap<>();
     private final Set<ShardId> unchecked = new LinkedHashSet<>();
 
@@ -46,6 +47,10 @@ final class Incidents {
         }
     }
 
+    synchronized void setColdDiskHangs(boolean hangs) {
+        coldDiskHangs = hangs;
+    }
+
     synchronized void runEnded(ShardId shard) {
         unrepaired.remove(shard);
         unchecked.remove(shard);
@@ -67,6 +72,7 @@ final class Incidents {
                         .toList(),
                 mends,
                 halts,
-                !unchecked.isEmpty());
+                !unchecked.isEmpty(),
+                coldDiskHangs);
     }
 }

@@ -1,6 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.storage.disk.ColdCalls;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.CheckpointPart;
@@ -14,6 +13,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Voters;
+import clickledger.storage.disk.ColdCalls;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

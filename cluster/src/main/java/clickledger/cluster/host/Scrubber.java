@@ -7,6 +7,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
+import clickledger.storage.disk.ColdCalls;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,8 +42,11 @@ final class Scrubber {
         pacer = new Pacer(loop, services.config().settings().get(Setting.SCRUB_RATE));
     }
 
-    /** Starts to scrub the replicas that have started, and notes which files each still waits for. */
+    /** Starts to scrub the replicas that have started, and notes which files they wait for, here or elsewhere. */
     void startPasses() {
+        services.incidents()
+                .setColdDiskHangs(
+                        ColdCalls.isHanging() && services.peers().directory().formatVersion() >= 2);
         for (ReplicaRun run : runs.get()) {
             running(run).report(Incidents.Finder.REPLICA, run.overdueFiles());
         }

@@ -1,6 +1,5 @@
 package clickledger.cluster.identity;
 
-import java.util.function.Consumer;
 import clickledger.cluster.log.LogFolder;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.RecoveredLog;
@@ -12,6 +11,7 @@ import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

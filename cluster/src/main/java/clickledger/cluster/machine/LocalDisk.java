@@ -4,8 +4,8 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import clickledger.storage.disk.ColdCalls;
 import clickledger.core.io.FileStore;
+import clickledger.storage.disk.ColdCalls;
 import clickledger.storage.disk.ColdFolder;
 import clickledger.storage.disk.DirectFile;
 import clickledger.storage.disk.DiskFileStore;

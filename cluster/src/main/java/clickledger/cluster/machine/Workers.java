@@ -22,7 +22,10 @@ record Workers(ExecutorService background, ExecutorService queries, ExecutorServ
         ThreadFactory queryThreads = new LowPriorityThreads("query", 5);
         return new Workers(
                 bounded(named("background"), Math.max(4, cores), 65_536),
-                bounded(task -> queryThreads.newThread(() -> ColdCalls.runImpatiently(task)), Math.max(24, cores), 4096),
+                bounded(
+                        task -> queryThreads.newThread(() -> ColdCalls.runImpatiently(task)),
+                        Math.max(24, cores),
+                        4096),
                 Executors.newCachedThreadPool(named("blocking")));
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Refusal;
+import clickledger.storage.disk.ColdCalls;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,11 +45,13 @@ class HungColdDiskTest {
             assertThat(queue.query("another", () -> firstByte(files, "new")))
                     .succeedsWithin(PATIENCE)
                     .isEqualTo((byte) 7);
-            assertThat(old).allSatisfy(read -> assertThat(read)
-                    .failsWithin(PATIENCE)
-                    .withThrowableThat()
-                    .withCauseInstanceOf(Refusal.class)
-                    .withMessageContaining("the cold disk doesn't answer"));
+            assertThat(old)
+                    .allSatisfy(read -> assertThat(read)
+                            .failsWithin(PATIENCE)
+                            .withThrowableThat()
+                            .withCauseInstanceOf(Refusal.class)
+                            .withMessageContaining("the cold disk doesn't answer"));
+            Awaitility.await().atMost(PATIENCE).until(ColdCalls::isHanging);
             assertThat(loop.finish(files::close)).succeedsWithin(PATIENCE);
         } finally {
             new RandomAccessFile(pipe.toFile(), "rw").close();

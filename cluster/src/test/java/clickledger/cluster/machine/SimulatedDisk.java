@@ -1,9 +1,9 @@
 package clickledger.cluster.machine;
 
-import clickledger.storage.disk.ColdCalls;
-import java.io.UncheckedIOException;
 import clickledger.core.io.FileStore;
+import clickledger.storage.disk.ColdCalls;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;

@@ -43,6 +43,7 @@ public final class Node {
     private Program program;
     private Predicate<String> crashesAt;
     private boolean diskLow;
+    private boolean scrubsSlowly;
     private boolean miscounted;
     private boolean decidesWrongly;
     private boolean mayFail;
@@ -235,6 +236,11 @@ public final class Node {
         disturb();
     }
 
+    /** From its next start on, a few files take the scrubber as long as many do on a real node. */
+    public void setScrubsSlowly(boolean slowly) {
+        scrubsSlowly = slowly;
+    }
+
     public void setDiskLow(boolean low) {
         diskLow = low;
         disturb();
@@ -284,6 +290,8 @@ public final class Node {
                 "data",
                 "disk.reserve",
                 "1k",
+                "scrub.rate",
+                scrubsSlowly ? "64k" : "16m",
                 "log.keep",
                 logKeep,
                 "node.generation",

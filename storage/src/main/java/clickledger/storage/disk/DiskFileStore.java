@@ -1,8 +1,5 @@
 package clickledger.storage.disk;
 
-import java.io.InterruptedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Refusal;
@@ -10,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
@@ -22,7 +20,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -47,7 +47,8 @@ public final class DiskFileStore implements FileStore, AutoCloseable {
             .expireAfterAccess(IDLE_FILE_CLOSES)
             .scheduler(Scheduler.systemScheduler())
             .executor(Runnable::run)
-            .<OpenFile, Opened>removalListener((_, opened, _) -> Objects.requireNonNull(opened).close())
+            .<OpenFile, Opened>removalListener(
+                    (_, opened, _) -> Objects.requireNonNull(opened).close())
             .build();
 
     private record OpenFile(DiskFileStore store, String name) {}

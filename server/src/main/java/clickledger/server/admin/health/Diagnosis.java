@@ -136,6 +136,9 @@ final class Diagnosis {
         host.halts()
                 .forEach(halt -> problems.add(node + " can't run " + halt.shard()
                         + ", and no replica in reach has a state for it to copy: " + halt.reason()));
+        if (host.coldDiskHangs()) {
+            problems.add(node + " gets no answer from its cold disk");
+        }
         if (host.checksFiles()) {
             problems.add(node + " is still checking that all its old files are there");
         }

@@ -1,6 +1,5 @@
 package clickledger.server.admin.retention;
 
-import java.util.ArrayList;
 import clickledger.cluster.host.ColdProgress;
 import clickledger.cluster.host.ColdProgress.Position;
 import clickledger.cluster.machine.LocalDisk;
@@ -18,6 +17,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -49,7 +49,8 @@ class HealthTest {
             ledgers.put(ShardId.ledger(i), ledger(12_000, 500));
             hosts.put(
                     i + 1,
-                    new HostReport(50L << 30, 1L << 30, false, true, 2, 1, List.of(), List.of(), List.of(), false));
+                    new HostReport(
+                            50L << 30, 1L << 30, false, true, 2, 1, List.of(), List.of(), List.of(), false, false));
             gateways.put(i + 1, new GatewayReport(70, false));
         }
     }
@@ -144,11 +145,13 @@ class HealthTest {
                         List.of("click-0/a.parquet"),
                         List.of(),
                         List.of(),
+                        true,
                         true));
         assertThat(problems())
                 .containsExactly(
                         "replicated: node 2 has 900 MiB of disk left, and disk.reserve is 1024 MiB",
                         "replicated: node 2 can't lead, because its clock is more than 2 s from the others'",
+                        "replicated: node 2 gets no answer from its cold disk",
                         "replicated: node 2 is still checking that all its old files are there",
                         "replicated: node 2 has missing or damaged files that no other replica has given yet: click-0/a.parquet");
     }
@@ -204,7 +207,7 @@ class HealthTest {
                         recently.minus(Duration.ofDays(8)).toEpochMilli(),
                         "old"),
                 new HostReport.Mended(ShardId.ledger(1), "roll_up", 2, recently.toEpochMilli(), "new"));
-        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), mends, List.of(), false));
+        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), mends, List.of(), false, false));
         assertThat(health().mends()).containsExactly(new Health.Mend("ledger-1", 3, "roll_up", 2, recently, "new"));
         assertThat(problems()).isEmpty();
     }
@@ -213,7 +216,7 @@ class HealthTest {
     void aHaltedReplicaIsNamedWithItsReason() {
         List<HostReport.Halt> halts =
                 List.of(new HostReport.Halt(ShardId.ledger(1), "it cannot decode its checkpoint"));
-        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), List.of(), halts, false));
+        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), List.of(), halts, false, false));
         assertThat(problems())
                 .containsExactly(
                         "replicated: node 3 can't run ledger-1, and no replica in reach has a state for it to copy: it cannot decode its checkpoint");
