@@ -76,8 +76,10 @@ final class Writers {
             if (failure == null) {
                 List<T> early = new ArrayList<>();
                 for (int i = 0; i < delivery.size(); i++) {
-                    if (stored.status(i) == ItemStatus.EARLY) {
-
+                    if (followsAny(early, items.get(i))) {
+                        checkHeldBack(delivery.get(i), stored.status(i));
+                        early.add(items.get(i));
+                    } else if (stored.status(i) == ItemStatus.EARLY) {
                         // An earlier try, whose answer was lost, may have stored it.
                         checkEarly(delivery.get(i), Math.min(knownStampMs, stored.stampMs()));
                         early.add(items.get(i));
@@ -99,6 +101,22 @@ final class Writers {
             int backoffMs = world.scheduler().random().nextInt(LONGEST_BACKOFF_MS);
             world.scheduler().after(backoffMs, () -> deliver(shard, items, number, request));
         });
+    }
+
+    private static boolean followsAny(List<?> earlier, Object item) {
+        return item instanceof Attempt attempt
+                && earlier.stream()
+                        .anyMatch(other -> other instanceof Attempt first
+                                && first.clickId().equals(attempt.clickId()));
+    }
+
+    /** The first copy of an id wins, so none may pass one that is put off. */
+    private void checkHeldBack(Object item, ItemStatus status) {
+        world.scheduler()
+                .check(
+                        status == ItemStatus.EARLY,
+                        Invariant.COUNTED_EXACTLY_ONCE,
+                        () -> item + " overtook an earlier copy that was put off");
     }
 
     /** No archived row shows whether this answer was right, so it is judged by a stamp that the shard had reached. */
