@@ -9,8 +9,8 @@
 **Fix.** The node watches its own recount, and refuses requests while that has stood still for 15 s. The control shard already turns to another node after 5 s of refusals, so no
 message changed. The work is not given up, and a false alarm only starts a second recount elsewhere.
 
-What counts as moving took a trial. The thread's CPU time is exact for Java, since even one slow read costs some. But while one of DuckDB's threads hangs, the calling thread spins at 100%. Within
-a statement the measure is therefore DuckDB's count of processed rows. Asking for it may block with the statement, so the watcher has its own thread, and a watcher that hangs reports no movement.
+What counts as moving took two trials. The thread's CPU time looked exact, since even one slow read costs some. But while one of DuckDB's threads hangs, the calling thread spins at 100%. I then kept CPU time
+for Java's part only, and one of the two scripts still failed, since its hung disk polls. The measure is now the work itself: blocks read or written, statements ended, and DuckDB's count of processed rows. Asking for it may block with the statement, so the watcher has its own thread, and a watcher that hangs reports no movement.
 
 The same kind, found by reading: a node could finish its recount and then never give its carried files. It is now left after 30 s, which doubles for each next node. And `FindingLists.holds` took
 a lock that is held while files move, on a network thread.

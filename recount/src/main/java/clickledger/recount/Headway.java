@@ -1,6 +1,5 @@
 package clickledger.recount;
 
-import java.lang.management.ManagementFactory;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -11,13 +10,12 @@ import org.duckdb.QueryProgress;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows another thread whether a thread that recounts gets anywhere. In Java that is told by its CPU time, which stands still
- * while it waits for a disk. In DuckDB it is told by the rows processed, since there it spins while it waits.
+ * Shows another thread whether a thread that recounts gets anywhere. That is told by the blocks of files that it has read or written, and
+ * the rows that DuckDB has processed. CPU time would not do, since DuckDB spins while it waits.
  */
 public final class Headway {
     private static final ThreadLocal<@Nullable Headway> WATCHED = new ThreadLocal<>();
 
-    private final long threadId = Thread.currentThread().threadId();
     private final AtomicLong steps = new AtomicLong();
     private volatile @Nullable Statement running;
 
@@ -39,9 +37,7 @@ public final class Headway {
     public Object mark() {
         Statement statement = running;
         try {
-            return statement == null
-                    ? ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId)
-                    : List.of(steps.get(), Objects.toString(progressOf(statement)));
+            return List.of(steps.get(), Objects.toString(statement == null ? null : progressOf(statement)));
         } catch (SQLException _) {
             // The statement has just ended.
             return steps.get();
@@ -68,7 +64,7 @@ public final class Headway {
         }
     }
 
-    /** A row of a result has come. */
+    /** A block of a file is read or written, or a row of a result has come. */
     static void step() {
         Headway headway = WATCHED.get();
         if (headway != null) {

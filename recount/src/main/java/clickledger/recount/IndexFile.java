@@ -98,6 +98,7 @@ final class IndexFile implements Closeable {
         byte[] stored = new byte[length];
         file.seek(offset);
         file.readFully(stored);
+        Headway.step();
         ByteBuffer bytes = ByteBuffer.wrap(stored);
         if (bytes.getInt() != checksum(bytes)) {
             throw new IOException("an index fails its checksum at byte " + offset);
@@ -172,6 +173,7 @@ final class IndexFile implements Closeable {
             while (bytes.hasRemaining()) {
                 out.write(bytes);
             }
+            Headway.step();
         }
 
         private static ByteBuffer newBlock() {

@@ -102,6 +102,7 @@ final class PageReader implements AutoCloseable {
         byte[] bytes = new byte[length];
         file.seek(offset);
         file.readFully(bytes);
+        Headway.step();
         return bytes;
     }
 

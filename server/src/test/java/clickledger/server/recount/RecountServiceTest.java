@@ -28,6 +28,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting;
 import clickledger.core.sealing.Seal;
+import clickledger.recount.Hashing;
 import clickledger.recount.Limits;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
@@ -242,7 +243,12 @@ class RecountServiceTest {
         beImpatient();
         archive("a", 1, START_MS);
         CompletableFuture<Done> diskReturns = new CompletableFuture<>();
-        onOpen = _ -> diskReturns.join();
+        // It uses CPU while it waits, as some file systems do.
+        onOpen = _ -> {
+            while (!diskReturns.isDone()) {
+                LockSupport.parkNanos(1_000_000);
+            }
+        };
         try {
             awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD)));
             awaitStandstill(() -> service.findings(new FindingLists.Read(SHARD, PERIOD, true, 0, 10)));
@@ -257,10 +263,13 @@ class RecountServiceTest {
 
     @Test
     void aSlowRecountIsLeftToFinish() {
+        archive("a", 1, START_MS);
+        Path file = store.directory().resolve(store.list().getFirst());
         AtomicBoolean isReading = new AtomicBoolean(true);
         try (RecountThread thread = new RecountThread(Thread::new, 1, Duration.ofSeconds(5))) {
             CompletableFuture<Done> done = thread.submit(() -> {
                 while (isReading.get() && !Thread.interrupted()) {
+                    Hashing.of(file);
                     LockSupport.parkNanos(50_000_000);
                 }
                 return Done.DONE;
