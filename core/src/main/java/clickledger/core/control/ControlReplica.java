@@ -92,7 +92,10 @@ public final class ControlReplica implements Replica {
             // Replicas take checkpoints at their own times, but all take one of the last entry before a pause.
             @Override
             public List<Claim> claims(ShardId shard, Checkpoint checkpoint) {
-                return List.of(Claim.ofState(checkpoint, load(checkpoint)));
+                SortedMap<String, byte[]> states = new TreeMap<>(load(checkpoint));
+                // One that is translated from 0.2.0 has other bytes than a replay gives. The next is compared.
+                boolean isTranslated = !Arrays.equals(checkpoint.state(), encode(states));
+                return isTranslated ? List.of() : List.of(Claim.ofState(checkpoint, load(checkpoint)));
             }
         };
     }

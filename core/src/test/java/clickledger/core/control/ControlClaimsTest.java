@@ -1,0 +1,32 @@
+package clickledger.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.migration.Migration;
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+class ControlClaimsTest {
+    private static final CBORMapper CBOR = new CBORMapper();
+
+    /** A replica that replays the same entries saves the same state in other bytes, and would be outvoted. */
+    @Test
+    void aCheckpointOf020IsNotComparedButOneOfThisReleaseIs() {
+        byte[] clock = CBOR.writeValueAsBytes(Map.of("nowMs", 1_800_000_000_000L));
+        byte[] old = CBOR.writeValueAsBytes(Map.of("format", 1, "concerns", Map.of("clock", clock)));
+        Checkpoint translated = new Checkpoint(7, Migration.checkpointState(ShardId.CONTROL, old), List.of());
+        Checkpoint savedAgain = new Checkpoint(7, ControlReplica.edit(translated, _ -> {}), List.of());
+
+        assertThat(claims(translated)).isEmpty();
+        assertThat(claims(savedAgain)).extracting(Claim::name).containsExactly("the state after entry 7");
+    }
+
+    private static List<Claim> claims(Checkpoint checkpoint) {
+        return ControlReplica.factory(Map.of()).claims(ShardId.CONTROL, checkpoint);
+    }
+}
