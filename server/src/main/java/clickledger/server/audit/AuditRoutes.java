@@ -19,7 +19,6 @@ import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
-import clickledger.server.recount.ArchiveFiles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,13 +29,11 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that an auditor needs of a sealed period. {@code clickledger export} reads these. */
 public final class AuditRoutes {
-    private static final long PIECE_TIMEOUT_MS = 30_000;
     private static final String PARQUET = "application/vnd.apache.parquet";
 
     /** The carried files are listed first, as if they were a segment. */
@@ -173,22 +170,12 @@ public final class AuditRoutes {
         if (copy != null && !copy.matches("[0-9]{1,3}")) {
             throw new Refusal(Refusal.Code.INVALID, "copy must be a whole number from 0 to 999");
         }
-        List<Integer> serving =
-                node.shards().servingNodes(shard).stream().sorted().toList();
-        if (serving.isEmpty()) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, "no replica of " + shard + " serves");
-        }
-        int first = Math.max(0, serving.indexOf(node.self()));
-        int source = serving.get((first + (copy == null ? 0 : Integer.parseInt(copy))) % serving.size());
-        AtomicLong offset = new AtomicLong();
-        Reply.Chunks pieces = () -> node.shards()
-                .callNode(source, new ArchiveFiles.ReadPiece(shard, name, offset.get()), PIECE_TIMEOUT_MS)
-                .thenApply(piece -> {
-                    offset.addAndGet(piece.bytes().length);
-                    return Optional.of(piece.bytes()).filter(bytes -> bytes.length > 0);
-                });
+        ArchiveDownload download = new ArchiveDownload(node.shards(), shard, name);
+        Reply.Chunks pieces =
+                () -> download.next().thenApply(piece -> Optional.of(piece).filter(bytes -> bytes.length > 0));
         // The first piece is read before the status is sent, so that a missing file is a 404.
-        return pieces.next().thenApply(start -> new Reply(200, PARQUET, Map.of(), start.orElse(new byte[0]), pieces));
+        return download.first(copy == null ? 0 : Integer.parseInt(copy))
+                .thenApply(start -> new Reply(200, PARQUET, Map.of(), start, pieces));
     }
 
     private CompletableFuture<TableRows> table(Call call) {
