@@ -23,12 +23,14 @@ import java.util.concurrent.CompletableFuture;
 final class BurstCounter {
     private static final int MAX_EXACT_BURSTS = 500_000;
 
+    /** A key, and its slots in the maps that hold it at once. */
+    private static final int BURST_BYTES = 88;
+
     private final ClickLogs logs;
     private final int limit;
     private final BurstRoom.Seat seat;
 
-    /** With a small heap, several buckets share a count. One that reaches the largest value stays there. */
-    private final char[] bucketClicks;
+    private final BucketCounts bucketClicks;
 
     /** A bucket never falls below the limit again, so no later click of these is missed. */
     private final Object2LongMap<BurstKey> exactClicks = new Object2LongOpenHashMap<>();
@@ -38,12 +40,11 @@ final class BurstCounter {
 
     private List<Long> counted;
 
-    /** @param buckets a power of two */
-    BurstCounter(ClickLogs logs, int limit, int buckets, BurstRoom.Seat seat) {
+    BurstCounter(ClickLogs logs, int limit, BurstRoom.Seat seat) {
         this.logs = logs;
         this.limit = limit;
         this.seat = seat;
-        bucketClicks = new char[buckets];
+        bucketClicks = new BucketCounts(limit);
         counted = logs.starts();
     }
 
@@ -55,9 +56,9 @@ final class BurstCounter {
         IntSet crowded = new IntOpenHashSet();
         List<Long> before = counted;
         counted = end;
-        return logs.buckets(filter, before, from, this::add)
+        return logs.buckets(filter, before, from, bucketClicks::add)
                 .thenCompose(_ -> logs.buckets(filter, from, end, bucket -> {
-                    if (add(bucket) && crowded.add(bucket)) {
+                    if (bucketClicks.add(bucket) && crowded.add(bucket)) {
                         requireRoom(crowded.size());
                     }
                 }))
@@ -66,8 +67,8 @@ final class BurstCounter {
                 .thenApply(_ -> judge());
     }
 
-    int heldBursts() {
-        return exactClicks.size() + freshClicks.size();
+    long heldBytes() {
+        return bucketClicks.sizeBytes() + (long) BURST_BYTES * (exactClicks.size() + freshClicks.size());
     }
 
     /** Sorted, as a search takes them. */
@@ -80,12 +81,6 @@ final class BurstCounter {
         LongSummaryStatistics startsMs =
                 bursts.stream().mapToLong(BurstKey::startMs).summaryStatistics();
         return filter.within(startsMs.getMin(), startsMs.getMax() + Burst.MINUTE_MS);
-    }
-
-    /** Says whether the bucket may be over the limit now. */
-    private boolean add(int bucket) {
-        int slot = bucket & (bucketClicks.length - 1);
-        return bucketClicks[slot] == Character.MAX_VALUE || ++bucketClicks[slot] > limit;
     }
 
     private void addFresh(ClickSum sum) {

@@ -1,6 +1,5 @@
 package clickledger.core.fraud;
 
-import clickledger.core.explain.Search.Burst;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,18 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of the leader's heap that all {@link BurstCounter}s share. It follows the heap, since rules are in the log and would end each leader in turn. */
 final class BurstRoom {
-    private static final long MAX_BUCKET_BYTES = (long) Burst.BUCKETS * Character.BYTES;
-
-    /** A key, and its slots in the maps that hold it at once. */
-    private static final int BURST_BYTES = 88;
-
     private final long roomBytes;
-    private final int buckets;
     private final List<Seat> taken = new ArrayList<>();
 
     BurstRoom(long heapBytes) {
         roomBytes = heapBytes / 4;
-        buckets = (int) Long.highestOneBit(Math.min(MAX_BUCKET_BYTES, roomBytes / 16) / Character.BYTES);
     }
 
     /** The place of one rule or preview, which has one counter at a time. */
@@ -69,7 +61,7 @@ final class BurstRoom {
             // Work that has ended would never leave the seat.
             logs.requireWanted().run();
             leave();
-            BurstCounter fresh = new BurstCounter(logs, limit, buckets, this);
+            BurstCounter fresh = new BurstCounter(logs, limit, this);
             counter = fresh;
             lasting = lasts;
             taken.add(this);
@@ -78,7 +70,7 @@ final class BurstRoom {
         }
 
         private long heldBytes() {
-            return counter == null ? 0 : (long) buckets * Character.BYTES + (long) counter.heldBursts() * BURST_BYTES;
+            return counter == null ? 0 : counter.heldBytes();
         }
     }
 }

@@ -22,9 +22,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Rules with a limit on a leader whose heap has room for about 2,500 bursts. */
+/** Rules with a limit on a leader whose heap has room for the buckets of two, and about 2,500 bursts. */
 class RuleMemoryTest {
-    private static final long HEAP_BYTES = 1 << 20;
+    private static final long HEAP_BYTES = 4 * ((8 << 20) + 2500 * 88);
 
     private final LoneShard shard = LoneShard.onManualClock();
     private CompletableFuture<Done> lastStepOfPreviews = CompletableFuture.completedFuture(Done.DONE);
@@ -86,8 +86,8 @@ class RuleMemoryTest {
     }
 
     @Test
-    void bucketsThatShareACountVoidNoClickWithinTheLimit() {
-        bursts(1, 3000, 1);
+    void harmlessClicksTakeNoRoom() {
+        bursts(1, 9000, 1);
         bursts(1, 10, 2);
 
         create(1);
