@@ -191,16 +191,19 @@ final class Dispatcher {
         exchange.room = room;
         CompletableFuture<Done> reserved = room.reserve();
         if (reserved.isDone()) {
-            return reserved.thenCompose(
-                    _ -> call.whileWanted(() -> route.handler().handle(call)));
+            return reserved.thenCompose(_ -> read(route, call));
         }
         Future<?> timer = loop.schedule(room::giveUp, MAX_WAIT_FOR_ROOM_MS, TimeUnit.MILLISECONDS);
         return reserved.thenComposeAsync(
                 _ -> {
                     timer.cancel(false);
-                    return call.whileWanted(() -> route.handler().handle(call));
+                    return read(route, call);
                 },
                 loop);
+    }
+
+    private static CompletableFuture<Reply> read(Route route, Call call) {
+        return call.whileWanted(() -> route.handler().handle(call)).thenApply(reply -> reply.whileWanted(call));
     }
 
     private CompletableFuture<Reply> handleLarge(Exchange exchange, Body body, NetworkLoop loop) {

@@ -43,6 +43,24 @@ public record Reply(
         return of(status, Json.CONTENT_TYPE, Json.write(view));
     }
 
+    /** Each further piece is a step of the read. */
+    Reply whileWanted(Call call) {
+        Chunks all = rest;
+        return all == null
+                ? this
+                : new Reply(status, contentType, headers, body, new Chunks() {
+                    @Override
+                    public CompletableFuture<Optional<byte[]>> next() {
+                        return call.whileWanted(all::next);
+                    }
+
+                    @Override
+                    public void close() {
+                        all.close();
+                    }
+                });
+    }
+
     public Reply withHeader(String name, String value) {
         Map<String, String> more = new HashMap<>(headers);
         more.put(name, value);

@@ -6,9 +6,12 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestDecoder extends HttpRequestDecoder {
     private static final int MAX_LINE_BYTES = 8 << 10;
     private static final int MAX_HEADER_BYTES = 12 << 10;
+    /** Each line becomes several objects, and {@link HttpLimits} reckons 64 KiB for a connection. */
+    private static final int MAX_HEADER_LINES = 200;
+
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     /** A sender with an id or a date in each head is not worth watching. */
     private static final int MAX_UNUSED_HEADS = 4;
@@ -25,6 +31,7 @@ final class RequestDecoder extends HttpRequestDecoder {
 
     private @Nullable KnownHead known;
     private int unusedHeads;
+    private int headerLines;
     /** Whether Netty has no part of a request. */
     private boolean nettyIsIdle = true;
     /** Of a request that Netty has not seen. */
@@ -59,6 +66,20 @@ final class RequestDecoder extends HttpRequestDecoder {
             bodyBytesLeft = repeat.bodyBytes;
             out.add(repeat);
         }
+    }
+
+    @Override
+    protected HttpMessage createMessage(String[] requestLine) throws Exception {
+        headerLines = 0;
+        return super.createMessage(requestLine);
+    }
+
+    @Override
+    protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+        if (++headerLines > MAX_HEADER_LINES) {
+            throw new TooLongHttpHeaderException();
+        }
+        return super.splitHeaderName(line, start, length);
     }
 
     private void readBody(ByteBuf in, List<Object> out) {

@@ -230,6 +230,7 @@ class ConnectionTest {
                         .send(POST + "X: " + "a".repeat(90_000) + "\r\n\r\n")
                         .rest())
                 .startsWith("HTTP/1.1 431");
+        assertThat(connect().send(POST + "a:\r\n".repeat(201)).rest()).startsWith("HTTP/1.1 431");
         assertThat(connect()
                         .send(POST + "Transfer-Encoding: chunked\r\n\r\nzz\r\n")
                         .rest())

@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +33,7 @@ class RevocationTest {
             new HttpServer.Service(
                     List.of(
                             Route.post("/act", "A write").json(String.class, _ -> act()),
+                            Route.get("/file", "A download").to("text/plain", _ -> completedFuture(download())),
                             Route.get("/steps", "A read of two steps").json(String.class, call -> {
                                 reading.complete(Done.DONE);
                                 return firstStep.thenCompose(_ -> call.whileWanted(this::act));
@@ -69,6 +73,29 @@ class RevocationTest {
             assertThat(connection.read().status()).isEqualTo(401);
             assertThat(effects).hasValue(0);
         }
+    }
+
+    @Test
+    void aDownloadIsCutOff() throws IOException {
+        try (RawConnection connection = connect()) {
+            connection.send("GET /file HTTP/1.1\r\nAuthorization: Bearer ops\r\nConnection: close\r\n\r\n");
+            reading.join();
+
+            revoked = true;
+            firstStep.complete(Done.DONE);
+
+            assertThat(connection.rest()).doesNotContain("piece 2");
+            assertThat(effects).hasValue(1);
+        }
+    }
+
+    private Reply download() {
+        return new Reply(200, "text/plain", Map.of(), new byte[0], () -> {
+            int piece = effects.incrementAndGet();
+            reading.complete(Done.DONE);
+            return firstStep.thenApply(
+                    _ -> Optional.of(("piece " + piece).getBytes(UTF_8)).filter(_ -> piece < 4));
+        });
     }
 
     private CompletableFuture<String> act() {
