@@ -5,13 +5,17 @@ import static clickledger.contract.Api.row;
 import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.identity.FirstDisks;
+import clickledger.cluster.machine.LocalDisk;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
+import clickledger.server.node.Node;
 import clickledger.support.Command;
 import clickledger.support.Ports;
 import java.io.IOException;
@@ -354,6 +358,61 @@ class BackupAndRestoreTest {
                                     first.resolve("of-cluster-" + oldClusterId).resolve(name))
                             .exists());
         }
+    }
+
+    @Test
+    void aSnapshotOfTheSameNumberFromAnotherFolderIsRefused(@TempDir Path out) throws IOException {
+        clickledger(
+                        "init --node a.example --snapshot 000001 --from-backup",
+                        backups,
+                        "--set",
+                        "data.dir=" + out.resolve("data"),
+                        "--out",
+                        out.resolve("cluster"))
+                .succeeded();
+        Path otherSite = Files.createDirectory(out.resolve("other-site"));
+        Files.copy(backups.resolve("000002.snapshot"), otherSite.resolve("000001.snapshot"));
+
+        assertThat(clickledger("restore --from", otherSite, "--config", out.resolve("cluster/node-1"))
+                        .err())
+                .contains("is not the one that init chose");
+    }
+
+    @Test
+    void nodesThatWereStartedBeforeTheirRestoreStillFoundTheCluster(@TempDir Path out) throws IOException {
+        clickledger("restore --set memory.heap=512m --from", backups, "--dir", out, "--port", Ports.free())
+                .succeeded();
+        LocalCluster cluster = LocalCluster.open(out);
+        NodeConfig first = cluster.node(1).config();
+        NodeConfig second = cluster.node(2).config();
+        List.of(first, second).forEach(BackupAndRestoreTest::emptyDataFolder);
+        try (Node _ = Node.start(first, Node.Environment.REAL);
+                Node _ = Node.start(second, Node.Environment.REAL)) {
+            eventually()
+                    .until(() -> FirstDisks.read(new LocalDisk(first.configDir()))
+                                    .orElseThrow()
+                                    .disks()
+                                    .size()
+                            == 2);
+        }
+
+        emptyDataFolder(first);
+        for (NodeConfig node : List.of(first, second, first)) {
+            clickledger("restore --from", backups, "--config", node.configDir()).succeeded();
+        }
+
+        try (ManualCluster restored = new ManualCluster(cluster, end)) {
+            eventually().untilAsserted(() -> assertThat(read(restored.node(1))).isEqualTo(sealedAnswers));
+        }
+        emptyDataFolder(first);
+        assertThat(clickledger("restore --from", backups, "--config", first.configDir())
+                        .err())
+                .contains("too late");
+    }
+
+    private static void emptyDataFolder(NodeConfig node) {
+        assertThatCode(() -> new LocalDisk(node.dataDir().getParent()).delete("data"))
+                .doesNotThrowAnyException();
     }
 
     private static String logs(LocalCluster cluster) throws IOException {

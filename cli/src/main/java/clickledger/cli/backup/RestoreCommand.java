@@ -69,8 +69,7 @@ public final class RestoreCommand implements Callable<Integer> {
         } else if (configDir != null && localDir == null && snapshot == null && settings.isEmpty()) {
             NodeConfig config = NodeConfig.read(configDir);
             restore = Restore.forNode(new BackupFolder(from), config);
-            NodeFiles.requireKnownOwner(config);
-            restore.seed(config);
+            restore.seed(config, NodeFiles.firstDisks(config).orElse(null));
         } else {
             throw new ConfigException("give either --dir, or --config without --snapshot and --set");
         }
@@ -117,7 +116,7 @@ public final class RestoreCommand implements Callable<Integer> {
             restore.define(NodeConfig.read(node.configDir()).definition()).write(node.configDir());
         }
         for (LocalNode node : LocalCluster.open(directory).nodes()) {
-            restore.seed(NodeConfig.read(node.configDir()));
+            restore.seed(NodeConfig.read(node.configDir()), null);
         }
         return restore;
     }

@@ -16,9 +16,12 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -106,6 +109,16 @@ public record BackupFolder(Disk disk) {
         }
     }
 
+    String sha256(String name) throws IOException {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256")
+                            .digest(disk.read(name + SUFFIX).orElseThrow()));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     /** Where it keeps a shard's file. */
     public String pathOf(ShardId shard, FileRef file) {
         return files(shard).path(file);
@@ -143,7 +156,7 @@ public record BackupFolder(Disk disk) {
                 dropped.addFirst(name);
                 continue;
             }
-            later.addFirst(new Pruning.Taken(snapshot.stampMs(), snapshot.leaptMs()));
+            later.addFirst(new Pruning.Taken(snapshot.stampMs(), snapshot.leaptMs(), snapshot.completeThroughMs()));
             boolean stays = Pruning.keeps(later, 0, keep);
             for (ShardId shard : snapshot.spec().allShards()) {
                 if (stays) {

@@ -11,8 +11,16 @@ import java.util.List;
 final class Pruning {
     private static final long KEPT_AFTER_A_LEAP_MS = Duration.ofDays(30).toMillis();
 
-    /** When a snapshot was taken. */
-    record Taken(long timeMs, long leaptMs) {
+    /**
+     * When a snapshot was taken.
+     *
+     * @param earliestMs by any clock. Nodes that have all lost their saved time leap without counting it
+     */
+    record Taken(long timeMs, long leaptMs, long earliestMs) {
+        long aheadMs() {
+            return timeMs - earliestMs;
+        }
+
         /** A time that no leap moves, and so no wrong clock. */
         long runMs() {
             return timeMs - leaptMs;
@@ -27,7 +35,10 @@ final class Pruning {
             return true;
         }
         Taken snapshot = snapshots.get(index);
-        return snapshots.get(index + 1).leaptMs() - snapshot.leaptMs() > ClickRules.MAX_AHEAD_MS
-                && snapshots.getLast().runMs() - snapshot.runMs() < KEPT_AFTER_A_LEAP_MS;
+        Taken next = snapshots.get(index + 1);
+        Taken last = snapshots.getLast();
+        long leapMs = Math.max(next.leaptMs() - snapshot.leaptMs(), next.aheadMs() - snapshot.aheadMs());
+        long ageMs = Math.min(last.runMs() - snapshot.runMs(), last.earliestMs() - snapshot.earliestMs());
+        return leapMs > ClickRules.MAX_AHEAD_MS && ageMs < KEPT_AFTER_A_LEAP_MS;
     }
 }

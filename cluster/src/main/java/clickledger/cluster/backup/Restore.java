@@ -6,6 +6,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.host.Seeding;
 import clickledger.cluster.identity.DataFolder;
+import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.backup.GapKeeper;
@@ -17,6 +18,7 @@ import clickledger.core.migration.Migration;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Token;
+import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,11 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         if (!restore.snapshot().spec().clusterId().equals(origin.clusterId())) {
             throw new ConfigException(folder.describe() + " holds the backups of another cluster");
         }
+        if (origin.sha256() != null && !origin.sha256().equals(folder.sha256(restore.name()))) {
+            throw new ConfigException(
+                    "snapshot " + restore.name() + " in " + folder.describe()
+                            + " is not the one that init chose; restore every node from the folder that init read, or a copy of it");
+        }
         return restore;
     }
 
@@ -73,17 +80,33 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
                 .toList();
     }
 
-    public ClusterDefinition define(ClusterDefinition fresh) {
-        return fresh.continuing(snapshot.spec(), name);
+    public ClusterDefinition define(ClusterDefinition fresh) throws IOException {
+        return fresh.continuing(snapshot.spec(), name, folder.sha256(name));
     }
 
-    /** Copies and checks the files of the node's shards. It can be run again until the node has started. */
-    public void seed(NodeConfig config) throws IOException {
-        DataFolder.take(config, data -> seed(new Seeding(config, data))).close();
+    /**
+     * Copies and checks the files of the node's shards. It can be run again until the node has started.
+     *
+     * @param early what the node has recorded, if it was started before its restore
+     */
+    public void seed(NodeConfig config, @Nullable FirstDisks early) throws IOException {
+        if (early != null && early.agreed()) {
+            throw new ConfigException(
+                    "the cluster has been founded with this node, so it is too late to restore it. If most"
+                            + " nodes were restored, start it, and it copies from them. If not, run init --from-backup anew");
+        }
+        long diskId = early == null
+                ? 0
+                : early.of(config.nodeId()).map(MemberId::incarnation).orElse(0L);
+        DataFolder.take(config, data -> seed(new Seeding(config, data), diskId)).close();
     }
 
     public void seed(Seeding seeding) throws IOException {
-        seeding.begin();
+        seed(seeding, 0);
+    }
+
+    private void seed(Seeding seeding, long diskId) throws IOException {
+        seeding.begin(diskId);
         for (ShardId shard : seeding.shards()) {
             Checkpoint checkpoint = snapshot.of(shard);
             BackedUpFiles backedUp = folder.files(shard);

@@ -38,8 +38,15 @@ public record ClusterDefinition(
         @Nullable Origin origin,
         @Since(1) int formatVersion) {
 
-    /** A snapshot in another cluster's backups. */
-    public record Origin(String clusterId, String snapshot) {}
+    /**
+     * A snapshot in another cluster's backups.
+     *
+     * @param sha256 of its file, since each folder of backups numbers its own. Earlier releases kept none
+     */
+    public record Origin(
+            String clusterId,
+            String snapshot,
+            @Since(2) @Nullable String sha256) {}
 
     private static final int FORMAT = 1;
     private static final String FILE = "cluster.def";
@@ -96,7 +103,7 @@ public record ClusterDefinition(
     }
 
     /** This new cluster, with its own identity and nodes, going on from a snapshot of an old one. */
-    public ClusterDefinition continuing(ClusterSpec old, String snapshot) {
+    public ClusterDefinition continuing(ClusterSpec old, String snapshot, @Nullable String sha256) {
         ClusterSpec same = new ClusterSpec(
                 spec.clusterId(),
                 old.createdAtMs(),
@@ -116,7 +123,7 @@ public record ClusterDefinition(
                 adminTokenSha256,
                 local,
                 settings,
-                new Origin(old.clusterId(), snapshot),
+                new Origin(old.clusterId(), snapshot, sha256),
                 formatVersion);
     }
 

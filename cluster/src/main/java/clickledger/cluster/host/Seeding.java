@@ -21,9 +21,9 @@ public record Seeding(NodeConfig config, Disk data) {
         this(config, new LocalDisk(config.dataDir()));
     }
 
-    /** Refuses a folder that a node has used, and marks it as this node's. */
-    public void begin() throws IOException {
-        DiskLabel.assignForRestore(config, data);
+    /** Refuses a folder that a node has used, and marks it as this node's. See {@link DiskLabel#assignForRestore}. */
+    public void begin(long diskId) throws IOException {
+        DiskLabel.assignForRestore(config, data, diskId);
     }
 
     public Path filesFolder(ShardId shard) {

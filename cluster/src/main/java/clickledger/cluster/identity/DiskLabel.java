@@ -58,9 +58,16 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
         return found;
     }
 
-    /** Gives a folder that no node has used to this one, also if a restore has filled it for another. */
-    public static void assignForRestore(NodeConfig config, Disk data) throws IOException {
-        if (read(data).filter(DiskLabel::isFromRestore).isEmpty()) {
+    /**
+     * Gives a folder that no node has used to this one, also if a restore has filled it for another.
+     *
+     * @param diskId zero, or the one under which an early start has offered a disk for a founding that has not happened. The
+     *     other nodes let no other found
+     */
+    public static void assignForRestore(NodeConfig config, Disk data, long diskId) throws IOException {
+        if (read(data)
+                .filter(label -> label.isFromRestore() || (label.blank && label.diskId == diskId))
+                .isEmpty()) {
             if (isUsed(config, data)) {
                 throw new ConfigException(config.dataDir() + " has been used by a node; a restore needs an unused one");
             }
@@ -70,7 +77,7 @@ public record DiskLabel(String clusterId, int node, long diskId, boolean blank) 
         for (ShardId shard : config.spec().allShards()) {
             data.delete(shard + "/checkpoint");
         }
-        new DiskLabel(config.spec().clusterId(), config.nodeId(), 0, true).write(data);
+        new DiskLabel(config.spec().clusterId(), config.nodeId(), diskId, true).write(data);
     }
 
     /** Whether a node has ever started on the folder. */

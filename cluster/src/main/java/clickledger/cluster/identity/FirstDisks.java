@@ -21,7 +21,7 @@ public record FirstDisks(List<MemberId> disks, boolean agreed) {
     private static final String FILE = "first.disks";
     private static final int VERSION = 1;
 
-    static Optional<FirstDisks> read(Disk config) throws IOException {
+    public static Optional<FirstDisks> read(Disk config) throws IOException {
         return SmallFile.readUnlessDamaged(config, FILE, VERSION, FirstDisks.class);
     }
 
@@ -29,7 +29,7 @@ public record FirstDisks(List<MemberId> disks, boolean agreed) {
         SmallFile.write(config, FILE, VERSION, this);
     }
 
-    Optional<MemberId> of(int node) {
+    public Optional<MemberId> of(int node) {
         return disks.stream().filter(disk -> disk.node() == node).findFirst();
     }
 

@@ -65,7 +65,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                         machine.loop()::elapsedMs,
                         () -> roster.current().seats().size(),
                         () -> roster.current().quorum(),
-                        file::save),
+                        saved -> file.save(saved.readableBy(roster.current().formatVersion()))),
                 file.read());
     }
 }

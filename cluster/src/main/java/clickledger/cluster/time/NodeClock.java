@@ -2,6 +2,7 @@ package clickledger.cluster.time;
 
 import clickledger.cluster.time.ClockReading.State;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
@@ -55,6 +56,7 @@ public final class NodeClock {
     private @Nullable Saved saved;
 
     private long majorityWallOffsetMs;
+    private long agreeingWalls;
     private boolean wallsAgree;
     private long wallsAgreeSinceMs;
     private long steadyWallOffsetMs;
@@ -77,9 +79,21 @@ public final class NodeClock {
             IntSupplier quorum,
             Consumer<Saved> save) {}
 
-    /** What outlasts a stop. */
+    /**
+     * What outlasts a stop.
+     *
+     * @param lagMs how far the time was behind the majority's wall clock
+     */
     @Format("time.node-clock")
-    public record Saved(long timeMs, long confirmations, long leaptMs) {}
+    public record Saved(
+            long timeMs,
+            long confirmations,
+            long leaptMs,
+            @Since(2) long lagMs) {
+        public Saved readableBy(int formatVersion) {
+            return formatVersion >= 2 ? this : new Saved(timeMs, confirmations, leaptMs, 0);
+        }
+    }
 
     public NodeClock(Surroundings around, @Nullable Saved saved) {
         this.around = around;
@@ -128,7 +142,9 @@ public final class NodeClock {
         if (saved == null
                 || Math.abs(timeMs - saved.timeMs()) >= SAVE_EVERY_MS
                 || confirmations != saved.confirmations()) {
-            saved = new Saved(timeMs, confirmations, leaptMs);
+            // The last node to stop has only its own wall clock.
+            long lagMs = wallsAgree || saved == null ? majorityWallOffsetMs - offsetMs : saved.lagMs();
+            saved = new Saved(timeMs, confirmations, leaptMs, Math.max(0, lagMs));
             around.save().accept(saved);
         }
     }
@@ -189,7 +205,10 @@ public final class NodeClock {
     public synchronized ClockStatus confirm(long statedMs) {
         long elapsedMs = elapsedMs();
         adjust(elapsedMs);
-        if (state != State.RUNNING || !wallsAgree) {
+        // It overrules all nodes, and a shard's quorum may be a minority of them.
+        if (state != State.RUNNING
+                || !wallsAgree
+                || agreeingWalls <= around.members().getAsInt() / 2) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this node hears no majority whose clocks agree");
         }
         long wallMs = elapsedMs + majorityWallOffsetMs;
@@ -251,11 +270,12 @@ public final class NodeClock {
     private void watchWallClocks(List<ClockReading> heard, long elapsedMs) {
         long wallMs = reachedByMost(heard.stream().mapToLong(ClockReading::wallMs));
         majorityWallOffsetMs = wallMs - elapsedMs;
-        long agreeing = heard.stream()
+        agreeingWalls = heard.stream()
                 .filter(node -> Math.abs(node.wallMs() - wallMs) <= TOLERANCE_MS)
                 .count();
         wallsAgreeSinceMs = wallsAgree ? wallsAgreeSinceMs : elapsedMs;
-        wallsAgree = agreeing > heard.size() / 2 && agreeing >= around.quorum().getAsInt();
+        wallsAgree = agreeingWalls > heard.size() / 2
+                && agreeingWalls >= around.quorum().getAsInt();
         if (Math.abs(majorityWallOffsetMs - steadyWallOffsetMs) > TOLERANCE_MS) {
             steadyWallOffsetMs = majorityWallOffsetMs;
             steadySinceMs = elapsedMs;
@@ -312,12 +332,22 @@ public final class NodeClock {
                 .filter(node -> node.state() == State.RUNNING)
                 .mapToLong(node -> Math.min(node.timeMs(), wallMs))
                 .reduce(agreedTimeMs(stopped, elapsedMs), Math::max);
-        long timeMs = wallMs - stoodMs <= SHORT_STOP_MS + SAVE_EVERY_MS ? Math.max(stoodMs, wallMs) : stoodMs;
+        long timeMs = stoodMs + Math.max(0, gainAtStartMs(wallMs - stoodMs));
         offsetMs = timeMs - elapsedMs;
         stopped.forEach(node -> leaptMs = Math.max(leaptMs, node.leaptMs()));
         // After a short stop too: machines may boot with the time at which they stopped, and be set right later.
         window = PullWindow.openedAt(timeMs);
         state = State.RUNNING;
+    }
+
+    /** The lag from before the stop is no part of its length. A small one ends with a short stop, and a large one stays. */
+    private long gainAtStartMs(long behindMs) {
+        long lagMs = saved != null && saved.confirmations() == confirmations ? saved.lagMs() : 0;
+        long stopMs = behindMs - lagMs;
+        if (stopMs > SHORT_STOP_MS + SAVE_EVERY_MS) {
+            return 0;
+        }
+        return Math.min(lagMs, behindMs) <= SHORT_STOP_MS + SAVE_EVERY_MS ? behindMs : stopMs;
     }
 
     private void adopt(ClockReading peer, long elapsedMs) {

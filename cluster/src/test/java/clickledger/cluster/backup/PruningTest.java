@@ -13,8 +13,13 @@ class PruningTest {
 
     private List<Taken> snapshots = new ArrayList<>();
 
+    private boolean counted = true;
+
     private void backUp(long day, long leaptDays) {
-        snapshots.add(new Taken((day + leaptDays) * DAY_MS, leaptDays * DAY_MS));
+        snapshots.add(new Taken(
+                (day + leaptDays) * DAY_MS,
+                counted ? leaptDays * DAY_MS : 0,
+                (counted ? day + leaptDays : day) * DAY_MS));
         List<Taken> all = snapshots;
         snapshots = new ArrayList<>(IntStream.range(0, all.size())
                 .filter(index -> Pruning.keeps(all, index, 2))
@@ -24,6 +29,17 @@ class PruningTest {
 
     private List<Long> keptDays() {
         return snapshots.stream().map(taken -> taken.runMs() / DAY_MS).toList();
+    }
+
+    @Test
+    void aLeapThatTheNodesDidNotCountShowsByTheBackupsOwnClock() {
+        counted = false;
+        IntStream.rangeClosed(1, 5).forEach(day -> backUp(day, 0));
+        IntStream.rangeClosed(6, 34).forEach(day -> backUp(day, 400));
+        assertThat(keptDays()).containsExactly(5L, 433L, 434L);
+
+        backUp(35, 400);
+        assertThat(keptDays()).containsExactly(434L, 435L);
     }
 
     @Test

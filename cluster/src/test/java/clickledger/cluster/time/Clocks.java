@@ -21,6 +21,7 @@ final class Clocks {
     final List<Box> boxes;
     long trueMs = 1_800_000_000_000L;
     long roundMs = 500;
+    int replicas = 5;
     /** How long a heartbeat takes to its peer. The answer takes no time. */
     long delayMs;
 
@@ -55,7 +56,7 @@ final class Clocks {
                             () -> trueMs + wallErrorMs,
                             this::elapsedMs,
                             ids::size,
-                            () -> ids.size() / 2 + 1,
+                            () -> Math.min(replicas, ids.size()) / 2 + 1,
                             next -> saved = next),
                     saved);
         }

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripts of what may happen to the machines' clocks. {@link PullTest} has those in which senders matter. */
@@ -250,6 +251,28 @@ class NodeClockTest {
         clocks.box(2).start();
         clocks.run(3 * SECOND);
         assertOffBy(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 2, 6", "4, 6, 0", "4320, 2, 2", "4320, 6, 0"})
+    void aLagFromBeforeAStopDoesNotMakeItLonger(long lagMinutes, long stopMinutes, long gainedMinutes) {
+        clocks.setAllWallErrors(lagMinutes * MINUTE);
+        clocks.run(2 * NodeClock.SAVE_EVERY_MS);
+        clocks.outage(stopMinutes * MINUTE);
+        clocks.run(SECOND);
+        long errorMs = (gainedMinutes - stopMinutes) * MINUTE;
+        assertThat(clocks.errorsMs()).allMatch(ms -> Math.abs(ms - errorMs) <= NodeClock.SAVE_EVERY_MS);
+    }
+
+    @Test
+    void aShardsQuorumThatIsAMinorityOfTheNodesConfirmsNothing() {
+        clocks = Clocks.running(5, false);
+        clocks.replicas = 3;
+        List.of(3, 4, 5).forEach(id -> clocks.box(id).cutOff = true);
+        List.of(1, 2).forEach(id -> clocks.box(id).wallErrorMs = DAY);
+        clocks.run(MINUTE);
+        assertThatThrownBy(() -> clocks.box(1).clock.confirm(clocks.trueMs + DAY))
+                .hasMessageContaining("no majority");
     }
 
     private long slewedAtMostMs(long sinceMs) {

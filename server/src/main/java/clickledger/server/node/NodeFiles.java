@@ -2,6 +2,7 @@ package clickledger.server.node;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.SmallFile;
@@ -58,13 +59,21 @@ public final class NodeFiles {
         }
     }
 
-    /** For a node that has never started. Earlier releases noted no owner, so a start would take their files for its own. */
-    public static void requireKnownOwner(NodeConfig config) throws IOException {
+    /**
+     * For a restore: what the node has recorded of this cluster's founding, if it has been started. It refuses an earlier
+     * release's files, which have no owner, so that a start would take them for its own.
+     */
+    public static Optional<FirstDisks> firstDisks(NodeConfig config) throws IOException {
+        Disk folder = new LocalDisk(config.configDir());
+        Optional<Owner> owner = owner(folder);
         List<String> left = present(config);
-        if (!left.isEmpty() && owner(new LocalDisk(config.configDir())).isEmpty()) {
+        if (owner.isEmpty() && !left.isEmpty()) {
             throw new ConfigException(config.configDir() + " holds files that a node wrote before ("
                     + String.join(", ", left) + "); a restore needs the folder from init alone");
         }
+        return owner.equals(Optional.of(new Owner(config.spec().clusterId())))
+                ? FirstDisks.read(folder)
+                : Optional.empty();
     }
 
     private static List<String> present(NodeConfig config) {

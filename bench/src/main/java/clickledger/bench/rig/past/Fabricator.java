@@ -48,7 +48,7 @@ public final class Fabricator {
     public static void seed(Past past, NodeConfig config) throws IOException {
         new Fabricator(past, config).seed();
         // Only a cluster with an origin begins its logs behind checkpoints.
-        config.definition().continuing(past.spec(), "fabricated").write(config.configDir());
+        config.definition().continuing(past.spec(), "fabricated", null).write(config.configDir());
     }
 
     /** Puts the files from before the real days where a backup would have them. The caller makes the shard's folder. */
