@@ -22,8 +22,11 @@ ordinary sender submits such an item again.
 **The same mistake elsewhere.** While cluster time lags, a leader answered `retry` to an id's first copy (ahead of that time) and accepted a second
 copy with an earlier time from the same request. Later copies now wait with the first (`EarlyWrites`). See also [large requests](2027-01-07-large-request-order.md).
 
-**Left.** `retract_if_found` is not idempotent against a *later* void with its key. A file with a `retract` row above the `void` row of the same click
-fails that row the first time, and withdraws the void when it is sent again. That is what its rows do one by one, too.
+**My mistakes.** I let an id's last item in a batch decide whether the id was given up. The independent check of this fix, made by a model, showed that the gateway
+rejects an invalid copy by itself, after a first copy that got `retry`. Any unconfirmed copy counts now. And I didn't run the simulation, whose check took a copy
+that waits behind an early one for a wrong answer. It now demands that such a copy waits.
+
+**Left.** [A repeat can withdraw its own void](2027-01-07-repeat-retracts-its-own-void.md).
 
 **Cost.** A map entry for each submitted item that is under way. A repeated id waits for one more round trip. `send(Batch)` is unchanged.
 

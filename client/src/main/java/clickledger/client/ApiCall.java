@@ -49,6 +49,6 @@ final class ApiCall extends Retried<Response> {
         if (response == null) {
             return request.repeatable() || failure instanceof NotSentException;
         }
-        return response.status() == 429 || (response.status() == 503 && request.repeatable());
+        return response.status() == 429 || (response.isUnavailable() && request.repeatable());
     }
 }

@@ -139,15 +139,20 @@ final class Batcher {
     private synchronized List<Item> passTurns(long number, List<Item> items, @Nullable BatchResult result) {
         List<Item> heldBack = new ArrayList<>();
         boolean released = false;
-        // An id's unconfirmed items are its last ones, so its last decides.
-        for (int i = items.size() - 1; i >= 0; i--) {
-            String clickId = items.get(i).clickId;
+        Set<String> unconfirmed = new HashSet<>();
+        for (int i = 0; i < items.size(); i++) {
+            if (result == null || result.outcomes().get(i).status() == Status.RETRY) {
+                unconfirmed.add(items.get(i).clickId);
+            }
+        }
+        for (Item item : items) {
+            String clickId = item.clickId;
             Turn turn = turns.get(clickId);
             if (turn == null || turn.batchNumber != number) {
                 continue;
             }
             turns.remove(clickId);
-            if (result == null || result.outcomes().get(i).status() == Status.RETRY) {
+            if (unconfirmed.contains(clickId)) {
                 turn.behind.forEach(waiting -> heldBack.add(waiting.item));
                 if (strictOrder) {
                     givenUp.add(clickId);

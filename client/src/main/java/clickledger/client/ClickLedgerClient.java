@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.client.http.ApiRequest;
@@ -192,8 +193,9 @@ public final class ClickLedgerClient implements AutoCloseable {
 
     private CompletableFuture<Response> call(String method, String path, @Nullable Object body, boolean repeatable) {
         byte[] bytes = body == null ? new byte[0] : ClientJson.MAPPER.writeValueAsBytes(body);
+        String key = method.equals("POST") ? UUID.randomUUID().toString() : null;
         return start(
-                new ApiCall(nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable)));
+                new ApiCall(nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable, key)));
     }
 
     private static JsonNode parse(Response response) {

@@ -118,6 +118,21 @@ class ItemOrderTest {
         }
     }
 
+    @Test
+    void aRejectedCopyDoesNotHideThatAnEarlierOneWasGivenUp() throws IOException {
+        Answer mixed = new Answer(503, """
+                {"accepted": 0, "results": [{"index": 0, "status": "retry"}, {"index": 1, "status": "rejected"}]}""");
+        try (StubNode node = StubNode.answering(mixed, ALL_ACCEPTED);
+                ClickLedgerClient client =
+                        impatient(node).batching(2, NEVER).strictOrder().open()) {
+            client.submit(click("a", 1));
+            client.submit(click("a", 0)).join();
+            CompletableFuture<Outcome> later = client.submit(click("a", 3));
+            client.flush();
+            assertThat(later.join().status()).isEqualTo(Status.RETRY);
+        }
+    }
+
     private static ClientOptions impatient(StubNode node) {
         return ClickLedgerClient.to(node.url()).batching(1, NEVER).writeTimeout(Duration.ZERO);
     }

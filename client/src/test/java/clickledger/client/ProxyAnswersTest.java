@@ -1,5 +1,6 @@
 package clickledger.client;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -65,6 +66,40 @@ class ProxyAnswersTest {
                 ClickLedgerClient client = ClickLedgerClient.to(stranger.url()).open()) {
             assertThatThrownBy(client.submit(CLICK)::join).hasMessageContaining("from a clickledger node");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {502, 504})
+    void aProxyWhoseNodeIsDownIsPassedOver(int status) throws IOException {
+        Answer down = new Answer(status, "<html>Bad Gateway");
+        try (StubNode proxy = StubNode.answering(down);
+                StubNode healthy = StubNode.answering(StubNode.ALL_ACCEPTED);
+                ClickLedgerClient client =
+                        ClickLedgerClient.to(proxy.url(), healthy.url()).open()) {
+            proxy.health = () -> down;
+            for (String method : List.of("GET", "GET", "POST", "POST")) {
+                assertThat(client.request(method, "/v1/tokens", null).status()).isEqualTo(200);
+            }
+            assertThat(healthy.received).hasSize(4);
+        }
+    }
+
+    @Test
+    void everyTryOfAPostHasOneKeyAndTheNextPostAnother() throws IOException {
+        List<String> keys = new CopyOnWriteArrayList<>();
+        try (ServerSocket proxy = serve(headers -> {
+                    if (headers.containsKey(END_MARK)) {
+                        return ok("", "{}");
+                    }
+                    keys.add(headers.get("idempotency-key"));
+                    return ok("", "{}").replace("200", keys.size() == 1 ? "503" : "200");
+                });
+                ClickLedgerClient client = to(proxy)) {
+            client.postRepeatable("/v1/rules", Map.of());
+            client.postRepeatable("/v1/rules", Map.of());
+        }
+        assertThat(keys).hasSize(3).doesNotContainNull();
+        assertThat(keys.get(1)).isEqualTo(keys.get(0)).isNotEqualTo(keys.get(2));
     }
 
     private static ClickLedgerClient to(ServerSocket proxy) {

@@ -1,5 +1,11 @@
 package clickledger.client;
 
+import clickledger.client.http.Response;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Executors;
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.HttpServer;
 import static clickledger.client.StubNode.ALL_ACCEPTED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -84,6 +90,40 @@ class SlowLinkTest {
             read.join();
 
             assertThat(sent).isLessThan(2);
+        }
+    }
+
+    /** The download itself fills the link's queue, so the checks of its node come late, though another's may not. */
+    @Test
+    void aNodeWhoseAnswerIsArrivingIsNotLeft() throws Exception {
+        AtomicInteger downloads = new AtomicInteger();
+        HttpServer busy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        busy.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        busy.createContext("/health/ready", _ -> gate.join());
+        busy.createContext("/v1", exchange -> {
+            downloads.incrementAndGet();
+            exchange.sendResponseHeaders(200, 0);
+            for (int piece = 0; piece < 700; piece++) {
+                exchange.getResponseBody().write(' ');
+                exchange.getResponseBody().flush();
+                LockSupport.parkNanos(5_000_000);
+            }
+            exchange.close();
+        });
+        busy.start();
+        try (StubNode other = StubNode.answering(ALL_ACCEPTED);
+                ClickLedgerClient client = ClickLedgerClient.to(
+                                "http://127.0.0.1:" + busy.getAddress().getPort(), other.url())
+                        .stallTimeout(Duration.ofSeconds(2))
+                        .readTimeout(NEVER)
+                        .open()) {
+            Response last;
+            do {
+                last = client.request("GET", "/v1/lines.csv", null);
+            } while (downloads.get() == 0);
+            assertThat(last.body()).hasSize(700);
+        } finally {
+            busy.stop(0);
         }
     }
 

@@ -38,6 +38,7 @@ final class ConnectionPool {
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final Set<Connection> connections = new HashSet<>();
     private int opening;
+    private volatile long heardNs = System.nanoTime();
 
     private record Exchange(ApiRequest request, CompletableFuture<Response> answer) {}
 
@@ -56,6 +57,11 @@ final class ConnectionPool {
             waiting.add(new Exchange(request, answer));
             dispatch();
         });
+    }
+
+    /** When any bytes last came, also those of an answer that is not whole yet. */
+    long heardNs() {
+        return heardNs;
     }
 
     /** Fails the requests that can be sent elsewhere. Callable from any thread. */
@@ -135,7 +141,7 @@ final class ConnectionPool {
                     fail(failure);
                 } else if (connections.contains(this)) {
                     channel = opened.channel();
-                    opened.answerTo(this);
+                    opened.answerTo(this, () -> heardNs = System.nanoTime());
                     write(channel, first);
                 } else {
                     var _ = opened.channel().close();
@@ -195,7 +201,7 @@ final class ConnectionPool {
             Response response = new Response(message.status().code(), mediaType, retryAfterMs, body);
             Exchange finished = release();
             // The node at another of the name's addresses may be able to serve.
-            if (HttpUtil.isKeepAlive(message) && !(response.status() == 503 && turnToAnotherAddress())) {
+            if (HttpUtil.isKeepAlive(message) && !(response.isUnavailable() && turnToAnotherAddress())) {
                 idle.add(this);
             } else {
                 close();

@@ -37,7 +37,14 @@ public final class Connector {
 
     /** A connection that can carry a request, once it has a handler for the answers. */
     record Opened(Channel channel, InetAddress address) {
-        void answerTo(ChannelHandler handler) {
+        void answerTo(ChannelHandler handler, Runnable bytesCame) {
+            channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelRead(ChannelHandlerContext context, Object bytes) {
+                    bytesCame.run();
+                    context.fireChannelRead(bytes);
+                }
+            });
             channel.pipeline().addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), handler);
         }
     }
@@ -130,6 +137,9 @@ public final class Connector {
         }
         if (request.method().equals("GET")) {
             EndMark.askFor(message.headers());
+        }
+        if (request.idempotencyKey() != null) {
+            message.headers().set("idempotency-key", request.idempotencyKey());
         }
         if (authorization != null) {
             message.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);

@@ -22,7 +22,7 @@ final class NodeEndpoint {
     private final ConnectionPool checks;
     private final Duration stallTimeout;
     private final AtomicInteger unanswered = new AtomicInteger();
-    private volatile long silentSinceNs = System.nanoTime();
+    private volatile long waitingSinceNs = System.nanoTime();
     private volatile boolean healthy = true;
 
     // These belong to the thread that watches, which is also that of the checks.
@@ -60,20 +60,27 @@ final class NodeEndpoint {
 
     /** A request that has not left when {@code answer} completes never does. */
     void send(ApiRequest request, int turn, CompletableFuture<Response> answer) {
-        if (request.repeatable()) {
+        if (!request.repeatable() || request.idempotencyKey() != null) {
+            sendOnceAlive(request, turn, answer);
+        } else {
             carry(request, turn, answer);
-            return;
         }
-        // It can't be taken back from a silent node, so one that can goes ahead of it.
+    }
+
+    /** A request can't be taken back from a paused node, which would act on it much later. So a check goes ahead. */
+    private void sendOnceAlive(ApiRequest request, int turn, CompletableFuture<Response> answer) {
         CompletableFuture<Response> alive = new CompletableFuture<>();
-        Callbacks.whenDone(alive, (_, failure) -> {
-            if (failure == null) {
-                carry(request, turn, answer);
-            } else {
+        Callbacks.whenDone(alive, (response, failure) -> {
+            if (response == null) {
                 answer.completeExceptionally(
                         failure instanceof NotSentException
                                 ? failure
                                 : new NotSentException(String.valueOf(failure.getMessage()), failure));
+            } else if (response.isProxyWithoutNode()) {
+                answer.completeExceptionally(
+                        new NotSentException("a proxy can't reach its node (HTTP " + response.status() + ")", null));
+            } else {
+                carry(request, turn, answer);
             }
         });
         carry(healthCheck(request.timeout()), turn, alive);
@@ -81,13 +88,11 @@ final class NodeEndpoint {
 
     private void carry(ApiRequest request, int turn, CompletableFuture<Response> answer) {
         if (unanswered.getAndIncrement() == 0) {
-            silentSinceNs = System.nanoTime();
+            waitingSinceNs = System.nanoTime();
         }
-        Callbacks.whenDone(answer, (response, failure) -> {
+        Callbacks.whenDone(answer, (_, failure) -> {
             unanswered.decrementAndGet();
-            if (response != null) {
-                silentSinceNs = System.nanoTime();
-            } else if (failure instanceof UnreachableException) {
+            if (failure instanceof UnreachableException) {
                 healthy = false;
             }
         });
@@ -95,7 +100,15 @@ final class NodeEndpoint {
     }
 
     boolean isSilent() {
-        return unanswered.get() > 0 && System.nanoTime() - silentSinceNs > SILENCE_NS;
+        return unanswered.get() > 0 && System.nanoTime() - silentSinceNs() > SILENCE_NS;
+    }
+
+    private long silentSinceNs() {
+        long sinceNs = waitingSinceNs;
+        for (ConnectionPool pool : pools) {
+            sinceNs += Math.max(0, pool.heardNs() - sinceNs);
+        }
+        return sinceNs;
     }
 
     /** Called at short intervals, from one thread. While any node is silent all are checked, to have a comparison. */
@@ -118,7 +131,7 @@ final class NodeEndpoint {
     }
 
     private boolean isSilentSince(Check miss) {
-        return silentSinceNs - miss.askedNs < 0 && (passed == null || passed.endedNs - miss.askedNs < 0);
+        return silentSinceNs() - miss.askedNs < 0 && (passed == null || passed.endedNs - miss.askedNs < 0);
     }
 
     private void check() {
@@ -128,7 +141,7 @@ final class NodeEndpoint {
         Callbacks.whenDone(answer, (response, failure) -> {
             Check check = new Check(askedNs, System.nanoTime());
             if (response != null) {
-                healthy = response.status() != 503;
+                healthy = !response.isUnavailable();
                 passed = check;
             } else if (isSilentSince(check)) {
                 healthy = false;

@@ -6,4 +6,13 @@ package clickledger.client.http;
  * @param mediaType the {@code Content-Type} in lower case and without parameters, or empty
  * @param retryAfterMs the {@code Retry-After} header, or 0
  */
-public record Response(int status, String mediaType, long retryAfterMs, byte[] body) {}
+public record Response(int status, String mediaType, long retryAfterMs, byte[] body) {
+    /** Whether another node may do better. */
+    public boolean isUnavailable() {
+        return status == 503 || isProxyWithoutNode();
+    }
+
+    boolean isProxyWithoutNode() {
+        return status == 502 || status == 504;
+    }
+}
