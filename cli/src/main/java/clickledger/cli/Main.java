@@ -1,5 +1,6 @@
 package clickledger.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.cli.api.StandardOutput;
@@ -26,9 +27,11 @@ import clickledger.cli.status.UpgradeCommand;
 import clickledger.cli.token.TokenCommand;
 import clickledger.cluster.members.ReleaseReport;
 import clickledger.core.replica.Refusal;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ServiceLoader;
@@ -108,7 +111,7 @@ public final class Main {
         CommandLine root = parsed.commandSpec().commandLine();
         for (String argument : parsed.originalArgs()) {
             // The JVM has put this in place of bytes that it couldn't decode, and a search for it would find nothing.
-            if (argument.indexOf('\uFFFD') >= 0) {
+            if (argument.indexOf('\uFFFD') >= 0 && !wasTypedSo(argument)) {
                 throw new CommandLine.ParameterException(
                         root,
                         "'" + argument + "' is not text in this locale's encoding; use UTF-8, and LC_ALL=C.UTF-8");
@@ -118,6 +121,16 @@ public final class Main {
             return new CommandLine.RunLast().execute(parsed);
         } catch (UncheckedIOException helpNotWritten) {
             throw new CommandLine.ExecutionException(root, describe(helpNotWritten), helpNotWritten);
+        }
+    }
+
+    /** Only the process's own bytes tell a replacement character that was meant. */
+    private static boolean wasTypedSo(String argument) {
+        try {
+            return Files.readString(Path.of("/proc/self/cmdline"), ISO_8859_1)
+                    .contains(new String(argument.getBytes(UTF_8), ISO_8859_1));
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -1,6 +1,5 @@
 package clickledger.client;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.client.http.ApiRequest;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -194,8 +194,8 @@ public final class ClickLedgerClient implements AutoCloseable {
     private CompletableFuture<Response> call(String method, String path, @Nullable Object body, boolean repeatable) {
         byte[] bytes = body == null ? new byte[0] : ClientJson.MAPPER.writeValueAsBytes(body);
         String key = method.equals("POST") ? UUID.randomUUID().toString() : null;
-        return start(
-                new ApiCall(nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable, key)));
+        return start(new ApiCall(
+                nodes, new ApiRequest(method, path, "application/json", bytes, readTimeout, repeatable, key)));
     }
 
     private static JsonNode parse(Response response) {

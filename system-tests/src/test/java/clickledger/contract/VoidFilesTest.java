@@ -48,6 +48,7 @@ class VoidFilesTest {
         storeAt(NOW, 10, "former");
         storeAt(NOW, 11, "api");
         storeAt(NOW, 12, "kept");
+        storeAt(NOW, 13, "mended");
     }
 
     /** The recount must find nothing to mend in any of it. */
@@ -71,10 +72,30 @@ class VoidFilesTest {
 
     @Test
     void aListingWithAConflictingDuplicateLeavesTheOtherAdvertiser() throws IOException {
-        Command voided = run("void", listing(7));
-        assertThat(voided.err()).contains("no click of advertiser 7");
-        assertThat(voided.exitCode()).isOne();
+        String listing = listing(7);
+        assertThat(run("void", listing).succeeded().out()).contains("1 accepted, 1 duplicate");
+        Command named = run("void", file("named.csv", "click_id,advertiser_id", "shared,7"));
+        assertThat(named.err()).contains("no click of advertiser 7");
+        assertThat(named.exitCode()).isOne();
         assertThat(List.of(clicksOf(6), clicksOf(7))).containsExactly(1L, 0L);
+
+        run("void", "--retract", listing).succeeded();
+        assertThat(clicksOf(7)).isOne();
+    }
+
+    @Test
+    void aRetractionWithdrawsWhatTheRowGaveBeforeItsTimeWasMended() throws IOException {
+        String other = file("other/mended.csv", "click_id,event_time", "mended,2027-01-07T15:00:00.456Z");
+        run("void", other).succeeded();
+        run("void", file("mended.csv", "click_id,event_time", "mended,2027-01-07T15:00:00.123Z"))
+                .succeeded();
+        String file = file("mended.csv", "click_id,event_time", "mended," + NOW);
+        run("void", file).succeeded();
+
+        run("void", "--retract", file).succeeded();
+        assertThat(clicksOf(13)).as("the other file's void stands").isZero();
+        run("void", "--retract", other).succeeded();
+        assertThat(clicksOf(13)).isOne();
     }
 
     @Test

@@ -53,10 +53,9 @@ public final class ExportCommand implements Callable<Integer> {
         SharedFolder shared = place.shared == null ? null : new SharedFolder(place.shared);
         Path folder = shared == null ? place.own : shared.exportOf(period);
         List<Path> neighbours = shared == null ? List.of() : shared.neighboursOf(period);
-        try (ClickLedgerClient client = cluster.client()
-                .readTimeout(DOWNLOAD_TIMEOUT)
-                .stallTimeout(DOWNLOAD_TIMEOUT)
-                .open()) {
+        try (ClickLedgerClient client =
+                cluster.client().readTimeout(DOWNLOAD_TIMEOUT).open()) {
+
             output.report(
                     new Exporter(client, period, part -> output.progress("exported %s", part))
                             .exportTo(folder, neighbours),

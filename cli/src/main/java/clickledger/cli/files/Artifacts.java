@@ -25,7 +25,8 @@ final class Artifacts {
                     "is a mark for no value"),
             new Kind("#[A-Z/0_ ]+[!?]|#N/?[A-Z]{1,2}|#GETTING_DATA|#Error|#{2,}|Err:\\d+", "is a spreadsheet's error"),
             new Kind(
-                    "\\$?\\{+ ?[A-Za-z_.]+ ?}+|%+[A-Za-z_]+%+|__[A-Z_]+__|\\[[A-Z_]+]",
+                    "\\$?\\{+ ?[A-Za-z_.]+ ?}+|%+[A-Za-z_]+%+|__[A-Z_]+__|\\[[A-Z_]+]"
+                            + "|(?i:(%24|\\$)?(%[57]B)+[a-z_.]+(%[57]D)+|[\\W_]*click[\\W_]*id[\\W_]*)",
                     "is a placeholder that was not filled in"),
             new Kind(
                     "-?\\d([.,]\\d+[eE]\\+?|[eE]\\+)\\d+",

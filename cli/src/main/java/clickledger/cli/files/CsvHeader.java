@@ -12,7 +12,7 @@ import java.util.Map;
  * @param width the number of columns, those without a name included
  * @param namedWidth the number up to the last column that has a name
  */
-record CsvHeader(Map<String, Integer> columns, int width, int namedWidth) {
+record CsvHeader(Map<String, Integer> columns, int width, int namedWidth, String clickIdName) {
     /** It must have each required field, and none twice. */
     static CsvHeader of(List<String> names, WantedFields fields, long line) throws IOException {
         Map<String, Integer> columns = new HashMap<>();
@@ -31,7 +31,8 @@ record CsvHeader(Map<String, Integer> columns, int width, int namedWidth) {
                 throw new IOException("the header on line " + line + " has no column " + field);
             }
         }
-        return new CsvHeader(columns, names.size(), namedWidth);
+        return new CsvHeader(
+                columns, names.size(), namedWidth, names.get(columns.getOrDefault(WantedFields.CLICK_ID, 0)));
     }
 
     int clickIdColumn() {

@@ -31,6 +31,10 @@ final class CsvRows implements RowSource {
     /** How an export tells a spreadsheet to leave a value as text. */
     private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
 
+    /** Files that were joined each bring their byte order mark, which keeps the parser from taking quotes off. */
+    private static final Pattern PLAIN_NAME = Pattern.compile("(?i)\uFEFF?(\"?)click[ _.-]?id\\1");
+
+    private static final Pattern DATA = Pattern.compile("(?is)\\d.*|void|retract");
     private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
     private static final Pattern SPLIT_NUMBER = Pattern.compile("\\d{1,3};\\d{3}(\\.\\d+)?");
 
@@ -128,19 +132,36 @@ final class CsvRows implements RowSource {
         return separator == ',';
     }
 
-    /** One value that says {@code click_id} may be data, but not in that column or beside another field's name. */
+    /**
+     * A value that says {@code click_id} may be a macro that was not filled in. Taking its row for a header would drop
+     * columns in silence, so one in doubt is a bad row.
+     */
     private boolean isHeader(List<String> values) {
-        for (int i = 0; i < values.size(); i++) {
-            String value = values.get(i);
-            if (WantedFields.namesClickId(value) && !value.startsWith("'") && Artifacts.inId(value) == null) {
-                return i == header.clickIdColumn()
-                        || values.stream()
-                                        .filter(name -> fields.named(name) != null)
-                                        .count()
-                                > 1;
-            }
+        int at = IntStream.range(0, values.size())
+                .filter(i -> WantedFields.namesClickId(values.get(i)))
+                .findFirst()
+                .orElse(-1);
+        if (at < 0) {
+            return false;
         }
-        return false;
+        boolean speltAsBefore = values.get(at).replace("\uFEFF", "").equals(header.clickIdName());
+        List<String> read = header.columns().values().stream()
+                .filter(column -> column < values.size())
+                .map(values::get)
+                .toList();
+        // A row of nothing but macros has them in their own columns.
+        boolean movesAField = IntStream.range(0, values.size()).anyMatch(i -> {
+            String field = fields.named(values.get(i));
+            return field != null && header.columns().getOrDefault(field, i) != i;
+        });
+        if (!(speltAsBefore || movesAField || PLAIN_NAME.matcher(values.get(at)).matches())
+                || read.stream().anyMatch(DATA.asMatchPredicate())) {
+            return false;
+        }
+        return values.stream().filter(name -> fields.named(name) != null).count() > 1
+                || (at == header.clickIdColumn()
+                        && (values.size() == 1 || speltAsBefore)
+                        && read.stream().noneMatch(CsvRows::isEmpty));
     }
 
     private void hand(List<String> values, Listener listener) {
@@ -182,6 +203,11 @@ final class CsvRows implements RowSource {
      */
     private boolean isTooLong(List<String> values) {
         if (!IntStream.range(header.width(), values.size()).allMatch(i -> isEmpty(values.get(i)))) {
+            return true;
+        }
+        boolean spillsIntoPadding =
+                !IntStream.range(header.namedWidth(), values.size()).allMatch(i -> isEmpty(values.get(i)));
+        if (spillsIntoPadding && separator == ',' && hasSplitNumber(values)) {
             return true;
         }
         return values.size() > header.width()

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -25,6 +27,9 @@ public final class FileOptions {
     static final String NOT_TEXT = "is not text in UTF-8, or in the encoding given. Save a workbook as CSV, convert"
             + " Parquet to CSV, and give gzip a name that ends in .gz. For another encoding, name the file's with"
             + " --encoding";
+
+    /** Half of a surrogate pair, which no text has by itself. The usual replacement character may be a real one. */
+    private static final char UNDECODED = '\uDFFF';
 
     private static final int LOOK_AHEAD_CHARS = 4096;
     /** An array, an object that goes on in the next line, or objects joined in a line that may be too long to hold. */
@@ -58,7 +63,7 @@ public final class FileOptions {
         return dryRun;
     }
 
-    /** Bytes that are not text in the encoding become U+FFFD, which makes their row a bad one. */
+    /** Bytes that are not text in the encoding become {@link #UNDECODED}, which makes their row a bad one. */
     BufferedReader open(Path file) throws IOException {
         if (Files.isDirectory(file)) {
             throw new IOException("it is a folder");
@@ -67,12 +72,16 @@ public final class FileOptions {
                 .setInputStream(file.toString().equals("-") ? System.in : unpacked(file))
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
-        return new BufferedReader(
-                new InputStreamReader(bytes, bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : encoding));
+        CharsetDecoder decoder = (bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : encoding)
+                .newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                .replaceWith(String.valueOf(UNDECODED));
+        return new BufferedReader(new InputStreamReader(bytes, decoder));
     }
 
     static boolean wasText(String decoded) {
-        return decoded.indexOf('\uFFFD') < 0;
+        return decoded.indexOf(UNDECODED) < 0 || decoded.codePoints().noneMatch(c -> c == UNDECODED);
     }
 
     /** The first character tells JSON from CSV. */

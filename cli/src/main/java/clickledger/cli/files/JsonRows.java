@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -20,8 +22,8 @@ import tools.jackson.databind.json.JsonMapper;
  * handed on as it was written, so that one that has been through floating point still shows it.
  */
 record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) implements RowSource {
-    /** Only a click that the API listed has this. */
-    private static final String LISTED = "received_at";
+    private static final Set<String> LISTED = Set.of(
+            "click_id", "advertiser_id", "ad_id", "event_time", "cost_micros", "source", "received_at", "status");
 
     private record Property(String name, @Nullable Cell value) {}
 
@@ -113,7 +115,7 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
             listener.badRow(line, "it is not a JSON object");
             return;
         }
-        boolean listed = has(row, LISTED);
+        boolean listed = isListed(row);
         Map<String, String> names = new HashMap<>();
         Map<String, Cell> cells = new HashMap<>();
         for (Property property : row) {
@@ -136,6 +138,14 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
             }
         }
         listener.row(line, cells, null);
+    }
+
+    /** Whether it is just as the API lists a click. A sender's own log may well have some of these names. */
+    private static boolean isListed(List<Property> row) {
+        return has(row, "received_at")
+                && row.stream().allMatch(property -> LISTED.contains(property.name))
+                && Stream.of("click", "duplicate")
+                        .anyMatch(status -> row.contains(new Property("status", new Cell(status, Cell.Form.STRING))));
     }
 
     private static boolean has(List<Property> row, String name) {

@@ -32,6 +32,11 @@ final class Upload<T> {
 
         T item(InputRow row, Path file);
 
+        /** Whether there is nothing to send for it. It counts as a duplicate. */
+        default boolean isLeftOut(T item) {
+            return false;
+        }
+
         CompletableFuture<Outcome> submit(ClickLedgerClient client, T item);
     }
 
@@ -124,6 +129,9 @@ final class Upload<T> {
     }
 
     private CompletableFuture<Outcome> submit(@Nullable ClickLedgerClient client, T item) {
+        if (kind.isLeftOut(item)) {
+            return CompletableFuture.completedFuture(new Outcome(Outcome.Status.DUPLICATE, null, null));
+        }
         if (client != null) {
             return kind.submit(client, item);
         }

@@ -2,6 +2,7 @@ package clickledger.cli.files;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
+import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.client.Verdict;
@@ -12,10 +13,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,19 +38,40 @@ public record VerdictFiles(
     /**
      * One row.
      *
-     * @param otherIds for a retraction, what else its void may have been called
+     * @param ids the file's, if the row gives no id of its own
+     * @param isListedDuplicate whether it is an attempt that a listing shows as not billed
      */
-    record Item(@JsonUnwrapped Verdict verdict, @JsonIgnore List<String> otherIds) {}
+    record Item(
+            @JsonUnwrapped Verdict verdict,
+            @JsonIgnore @Nullable VerdictIds ids,
+            @JsonIgnore boolean isListedDuplicate) {}
+
+    private static final int FAILED = 3;
+    private static final int LOOK_UPS_AT_ONCE = 16;
 
     public void send(List<Path> files, FileOptions options, ClusterOptions cluster, Output output) throws IOException {
-        new Upload<>(new Verdicts(), options, output).run(files, cluster);
+        ExecutorService lookUps = Executors.newFixedThreadPool(
+                LOOK_UPS_AT_ONCE, Thread.ofVirtual().factory());
+        try {
+            new Upload<>(new Verdicts(lookUps), options, output).run(files, cluster);
+        } finally {
+            lookUps.shutdownNow();
+        }
     }
 
     private final class Verdicts implements Upload.Kind<Item> {
+        private final Executor lookUps;
         private final Map<Path, VerdictIds> ids = new HashMap<>();
+
+        /** The stems and click ids of the rows that retract, in files that may also void. */
+        private final Set<List<String>> retracted = new HashSet<>();
 
         /** Unknown in a dry run. */
         private @Nullable String author;
+
+        Verdicts(Executor lookUps) {
+            this.lookUps = lookUps;
+        }
 
         @Override
         public List<String> requiredColumns() {
@@ -53,7 +80,15 @@ public record VerdictFiles(
 
         @Override
         public List<String> optionalColumns() {
-            return List.of("verdict_id", "action", "reason", "public_reason", "event_time", "advertiser_id");
+            return List.of(
+                    "verdict_id",
+                    "action",
+                    "reason",
+                    "public_reason",
+                    "event_time",
+                    "advertiser_id",
+                    "received_at",
+                    "status");
         }
 
         @Override
@@ -69,14 +104,20 @@ public record VerdictFiles(
             boolean retracts = retracts(row.optionalText("action"));
             Verdict.Action action = retracts ? Verdict.Action.RETRACT : Verdict.Action.VOID;
             String id = row.optionalText("verdict_id");
-            List<String> otherIds = List.of();
+            VerdictIds ofFile = null;
             if (id == null) {
-                VerdictIds ofFile = ids.computeIfAbsent(
+                ofFile = ids.computeIfAbsent(
                         file, _ -> verdictId == null ? VerdictIds.ofFile(file, author) : VerdictIds.named(verdictId));
                 id = ofFile.of(advertiserId, eventTime);
                 // A guess that finds no void must leave no trace, or it would cancel the file's next void.
                 action = retracts ? Verdict.Action.RETRACT_IF_FOUND : action;
-                otherIds = retracts ? ofFile.others(advertiserId, eventTime) : otherIds;
+                if (retracts && !retract) {
+                    retracted.add(List.of(ofFile.stem(), clickId));
+                } else if (retracted.contains(List.of(ofFile.stem(), clickId))) {
+                    // Sent again, the file would withdraw this very void.
+                    throw new BadRow(
+                            "a row above retracts this click_id, which is for good; to void it again, give a verdict_id");
+                }
             }
             String why = row.optionalText("reason");
             String publicWhy = row.optionalText("public_reason");
@@ -89,19 +130,31 @@ public record VerdictFiles(
                             eventTime,
                             advertiserId,
                             publicWhy != null ? publicWhy : publicReason),
-                    otherIds);
+                    ofFile,
+                    isListedDuplicate(row));
+        }
+
+        /** A void would hit the click that it repeats, which may be an honest one of another ad or source. */
+        @Override
+        public boolean isLeftOut(Item item) {
+            return item.isListedDuplicate() && item.verdict().action() == Verdict.Action.VOID;
         }
 
         @Override
         public CompletableFuture<Outcome> submit(ClickLedgerClient client, Item item) {
             Verdict verdict = item.verdict();
             CompletableFuture<Outcome> outcome = client.submit(verdict);
-            for (String id : item.otherIds()) {
-                Verdict other = new Verdict(
-                        id, verdict.clickId(), verdict.action(), verdict.reason(), null, null, verdict.publicReason());
-                outcome = outcome.thenCombine(client.submit(other), VerdictFiles::weightier);
+            VerdictIds ofFile = item.ids();
+            if (ofFile != null && verdict.action() != Verdict.Action.VOID) {
+                outcome = retractAlso(
+                                client, verdict, ofFile.others(verdict.advertiserId(), verdict.eventTime()), outcome)
+                        .thenComposeAsync(
+                                soFar -> retractFormer(new FormerVoids(client, ofFile), verdict, soFar), lookUps);
             }
-            return outcome.thenApply(answered -> explained(verdict, answered));
+            // The last release voided a listing's duplicates, so they may have a void to withdraw, but need not.
+            return outcome.thenApply(answered -> item.isListedDuplicate() && weight(answered) == 0
+                    ? new Outcome(Outcome.Status.DUPLICATE, null, null)
+                    : explained(verdict, answered));
         }
 
         private boolean retracts(@Nullable String action) {
@@ -114,6 +167,35 @@ public record VerdictFiles(
         }
     }
 
+    private static boolean isListedDuplicate(InputRow row) {
+        Cell status = row.cells().get("status");
+        return status != null
+                && status.text().equals("duplicate")
+                && row.cells().containsKey("received_at");
+    }
+
+    private static CompletableFuture<Outcome> retractFormer(FormerVoids former, Verdict row, Outcome soFar) {
+        CompletableFuture<Outcome> outcome = CompletableFuture.completedFuture(soFar);
+        try {
+            return weight(soFar) == FAILED ? outcome : retractAlso(former.client(), row, former.of(row), outcome);
+        } catch (ApiException failure) {
+            return CompletableFuture.completedFuture(new Outcome(
+                    Outcome.Status.RETRY,
+                    "unknown",
+                    "can't tell whether this file has another void on the click: " + failure.getMessage()));
+        }
+    }
+
+    private static CompletableFuture<Outcome> retractAlso(
+            ClickLedgerClient client, Verdict row, List<String> ids, CompletableFuture<Outcome> soFar) {
+        CompletableFuture<Outcome> outcome = soFar;
+        for (String id : ids) {
+            Verdict other = new Verdict(id, row.clickId(), row.action(), row.reason(), null, null, row.publicReason());
+            outcome = outcome.thenCombine(client.submit(other), VerdictFiles::weightier);
+        }
+        return outcome;
+    }
+
     /** Of the answers to one row's retractions: a failure, or else a withdrawal, before any that found nothing. */
     private static Outcome weightier(Outcome one, Outcome other) {
         return weight(other) > weight(one) ? other : one;
@@ -121,8 +203,8 @@ public record VerdictFiles(
 
     private static int weight(Outcome outcome) {
         return switch (outcome.status()) {
-            case REJECTED -> "no_void".equals(outcome.code()) ? 0 : 3;
-            case RETRY -> 3;
+            case REJECTED -> "no_void".equals(outcome.code()) ? 0 : FAILED;
+            case RETRY -> FAILED;
             case ACCEPTED -> 2;
             case DUPLICATE, PENDING -> 1;
         };

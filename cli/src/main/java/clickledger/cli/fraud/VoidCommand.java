@@ -110,12 +110,11 @@ public final class VoidCommand implements Callable<Integer> {
         body.put("reason", reason);
         body.put("public_reason", publicReason);
         Duration timeout = Duration.ofMillis(RuleRequests.PREVIEW_TIMEOUT_MS).plusSeconds(10);
-        try (ClickLedgerClient client =
-                cluster.client().readTimeout(timeout).stallTimeout(timeout).open()) {
+        try (ClickLedgerClient client = cluster.client().readTimeout(timeout).open()) {
             if (rule.apply && !fileOptions.isDryRun()) {
                 new RuleWatch(client, output).follow(client.postRepeatable("/v1/rules", body));
             } else {
-                output.report(client.post("/v1/rules/preview", body), this::printPreview);
+                output.report(client.postRepeatable("/v1/rules/preview", body), this::printPreview);
             }
         }
     }

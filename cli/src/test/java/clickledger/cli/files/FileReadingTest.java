@@ -58,6 +58,8 @@ class FileReadingTest {
                 "click_id\tadvertiser_id\tad_id\tevent_time\tcost_micros\tsource\r"
                         + "c1\t17\t9007199254740993\t2027/1/5 12:00:03.000 UTC\t1 250 000\tCafé\r",
                 "\n" + CLICK,
+                HEADER + "[click_id],[ad_id],[advertiser_id],[event_time],[cost_micros],[source]\n"
+                        + "c1,9007199254740993,17,1799150403000,1250000,Café",
                 HEADER + "c1,+17,9007199254740993,1799150403000,\"+1,250,000\",Café",
                 """
                 { "click_id": "c1"
@@ -132,6 +134,10 @@ class FileReadingTest {
             `#WERT!`               | spreadsheet's error
             `#DIV/0!`              | spreadsheet's error
             {click_id}             | placeholder
+            %7Bclick_id%7D         | placeholder
+            [click_id]             | placeholder
+            <click-id>             | placeholder
+            @CLICK_ID@             | placeholder
             ${GCLID}               | placeholder
             1.0000169349117864e+19 | was rounded
             1.0000169349117864E19  | was rounded
@@ -211,6 +217,68 @@ class FileReadingTest {
         assertThat(run("void", rows, UTF_8)).isEqualTo(1);
         assertThat(err.toString()).contains("rows.txt:2: a quote");
         assertThat(printed("click_id")).containsExactly("c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[click_id],1799150403000,17,retract",
+                "[click_id],[event_time],[advertiser_id],",
+                "CLICK_ID,1799150403000,17,",
+                "click_id,,,retract",
+                "click_id,,,"
+            })
+    void aRowWhoseIdIsAMacroIsNoHeader(String row) throws IOException {
+        String rows = "click_id,event_time,advertiser_id,action\n" + row + "\na,1799150403000,17,retract\n";
+        assertThat(run("void", rows, UTF_8)).isEqualTo(1);
+        assertThat(err.toString()).contains("rows.txt:2: ", "placeholder");
+        assertThat(out.toString()).hasLineCount(1).contains("RETRACT", "\"advertiser_id\":17");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"250,000,", "250,000,,"})
+    void aSplitNumberDoesNotHideUnderAHeadersEmptyColumns(String cost) throws IOException {
+        String rows = "click_id,advertiser_id,ad_id,event_time,cost_micros,,\na,1,1,1799150403000," + cost
+                + "\nb,17,421,1799150403000,1,,\n";
+        assertThat(run("import", rows, UTF_8)).isEqualTo(1);
+        assertThat(printed("click_id")).containsExactly("b");
+    }
+
+    @Test
+    void onlyAListingsOwnJsonMayHaveAnyId() throws IOException {
+        String logged = CLICK.replace("c1", "undefined").replace("}", ",\"received_at\":\"2027-01-05T12:00:04Z\"}");
+        assertThat(run("import", logged, UTF_8)).isEqualTo(1);
+        assertThat(run("import", logged.replace("}", ",\"status\":\"click\"}"), UTF_8))
+                .isZero();
+    }
+
+    @Test
+    void aListingsDuplicatesAreNotVoidedButAVendorsAre() throws IOException {
+        String listing = HEADER.strip() + ",received_at,status\n"
+                + "own,17,4211,1799150403000,1,pub-88,2027-01-05T12:00:04Z,click\n"
+                + "replayed,17,4211,1799150403000,1,pub-88,2027-01-05T12:00:04Z,duplicate\n";
+        assertThat(run("void", listing, UTF_8)).isZero();
+        assertThat(run("void", "click_id,status\nflagged,duplicate\n", UTF_8)).isZero();
+        assertThat(printed("click_id")).containsExactly("own", "flagged");
+    }
+
+    @Test
+    void aVoidBelowItsOwnRetractionIsRefused() throws IOException {
+        assertThat(run("void", "click_id,action\na,void\na,retract\nb,retract\nb,void\n", UTF_8))
+                .isEqualTo(1);
+        assertThat(err.toString()).contains("rows.txt:5: a row above retracts");
+        assertThat(printed("click_id")).containsExactly("a", "a", "b");
+    }
+
+    @Test
+    void aReplacementCharacterThatIsWrittenInUtf8IsText() throws IOException {
+        String source = "caf\uFFFD.example \uD83D\uDFFF";
+        assertThat(run("import", HEADER + "a,1,1,1799150403000,1," + source, UTF_8))
+                .isZero();
+        assertThat(run("import", CLICK.replace("Café", source), UTF_8)).isZero();
+        assertThat(run("import", CLICK, ISO_8859_1)).isEqualTo(1);
+        assertThat(err.toString()).contains("--encoding");
+        assertThat(printed("source")).containsExactly(source, source);
     }
 
     @Test

@@ -1,7 +1,7 @@
 package clickledger.client.http;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP request.
@@ -10,8 +10,15 @@ import java.time.Duration;
  * @param idempotencyKey lets a node tell a late try of this request from a new one
  */
 public record ApiRequest(
-        String method, String path, String contentType, byte[] body, Duration timeout, boolean repeatable, @Nullable String idempotencyKey) {
-    public ApiRequest(String method, String path, String contentType, byte[] body, Duration timeout, boolean repeatable) {
+        String method,
+        String path,
+        String contentType,
+        byte[] body,
+        Duration timeout,
+        boolean repeatable,
+        @Nullable String idempotencyKey) {
+    public ApiRequest(
+            String method, String path, String contentType, byte[] body, Duration timeout, boolean repeatable) {
         this(method, path, contentType, body, timeout, repeatable, null);
     }
 }

@@ -1,7 +1,7 @@
 package clickledger.client.http;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** The request was certainly not received, so any request may be sent again. */
 public class NotSentException extends IOException {

@@ -1,5 +1,7 @@
 package clickledger.server.fraud;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
@@ -152,12 +154,17 @@ public final class RuleRoutes {
     }
 
     private CompletableFuture<RuleInfo> create(Call call) {
-        return ask(new RuleRequests.Create(
-                        UUID.randomUUID().toString(), terms(call), call.caller().name()))
-                .thenApply(rule -> {
-                    call.noteForAudit("rule " + rule.ruleId());
-                    return rule;
-                });
+        RuleTerms terms = terms(call);
+        String by = call.caller().name();
+        // A try that lay in a paused node must find its own rule, even if that has been retracted since.
+        String given = call.header("idempotency-key");
+        UUID key = given == null
+                ? UUID.randomUUID()
+                : UUID.nameUUIDFromBytes((by + "\n" + given + "\n" + terms).getBytes(UTF_8));
+        return ask(new RuleRequests.Create(key.toString(), terms, by)).thenApply(rule -> {
+            call.noteForAudit("rule " + rule.ruleId());
+            return rule;
+        });
     }
 
     private CompletableFuture<Rules> list(Call call) {

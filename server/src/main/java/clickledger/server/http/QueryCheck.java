@@ -28,10 +28,17 @@ final class QueryCheck {
             if (values.getFirst().isEmpty() && !name.equals(Parameter.CURSOR.name())) {
                 throw Problem.invalid(name + " is empty; give it a value, or leave it out");
             }
-            if (values.getFirst().indexOf('\uFFFD') >= 0) {
+            if (values.getFirst().indexOf('\uFFFD') >= 0 && !isUtf8(uri.rawQuery())) {
                 throw Problem.invalid(name + " is not UTF-8; escape the bytes of its UTF-8, as in Z%C3%BCrich");
             }
         });
+    }
+
+    /** The replacement character stands for bad bytes, unless it was itself escaped. */
+    private static boolean isUtf8(String rawQuery) {
+        return QueryStringDecoder.decodeComponent(rawQuery.replaceAll("(?i)%EF%BF%BD", "_"))
+                        .indexOf('\uFFFD')
+                < 0;
     }
 
     private static Map<String, List<String>> parameters(QueryStringDecoder uri) {

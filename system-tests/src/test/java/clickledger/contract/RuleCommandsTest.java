@@ -1,0 +1,143 @@
+package clickledger.contract;
+
+import static clickledger.support.Command.clickledger;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cli.Main;
+import clickledger.support.Command;
+import clickledger.testkit.KnownIssue;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Rules and verdicts that meet a silent node, come twice, or name an odd source. */
+class RuleCommandsTest {
+    private static final String NOW = "2027-01-05T12:00:00Z";
+    private static final String RANGE = "--from " + NOW + " --to 2027-01-05T13:00:00Z";
+
+    @TempDir
+    static Path folder;
+
+    private static ManualCluster cluster;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = new ManualCluster(folder.resolve("cluster"), NOW, Map.of());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    /** A command starts at any URL, and all but one are silent. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aRuleIsPreviewedAndMadeThoughNodesAreSilent() throws IOException {
+        try (ServerSocket paused = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
+            String urls = String.join(",", Collections.nCopies(9, "http://127.0.0.1:" + paused.getLocalPort())) + ","
+                    + cluster.local().urls().getFirst();
+            for (String more : List.of("", " --apply")) {
+                clickledger(
+                                "void --source pub-1 " + RANGE + more,
+                                "--url",
+                                urls,
+                                "--dir",
+                                cluster.local().directory())
+                        .succeeded();
+            }
+        }
+    }
+
+    @Test
+    void aLateTryOfARequestDoesNotBringItsRuleBack() throws Exception {
+        String rule = create("5f2c0a91");
+        clickledger("rules retract " + rule, "--dir", cluster.local().directory())
+                .succeeded();
+
+        assertThat(create("5f2c0a91")).isEqualTo(rule);
+        assertThat(create("d3be7c3a")).isNotEqualTo(rule);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the repeat has withdrawn the request's own void")
+    void aRepeatedRequestKeepsTheVoidThatFollowsARetraction() {
+        cluster.store("/v1/clicks", List.of(Api.click("again", 18, 7, NOW, 1000)));
+        for (int time = 0; time < 2; time++) {
+            cluster.node(1)
+                    .post(
+                            "/v1/verdicts",
+                            List.of(Api.verdict("v", "again", "retract_if_found"), Api.verdict("v", "again", "void")));
+            assertThat(cluster.node(1)
+                            .read("/v1/clicks?click_id=again")
+                            .get("void")
+                            .asBoolean())
+                    .as(time == 0 ? "the void is stored" : "the repeat has withdrawn the request's own void")
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aSourceWithAReplacementCharacterIsFoundButBytesThatAreNoTextAreRefused() throws Exception {
+        Map<String, Object> click = new HashMap<>(Api.click("odd", 17, 7, NOW, 1000));
+        click.put("source", "caf\uFFFD");
+        cluster.store("/v1/clicks", List.of(click));
+
+        assertThat(listBySource("caf\\357\\277\\275").succeeded().out()).contains("odd,17,7");
+        assertThat(listBySource("caf\\351").out()).contains("is not text in this locale's encoding");
+    }
+
+    /** Through a shell, which can put any bytes into an argument. */
+    private static Command listBySource(String octal) throws Exception {
+        Path script = Files.writeString(
+                folder.resolve("list.sh"),
+                "exec \"$1\" " + Main.class.getName() + " clicks 17 7 " + RANGE + " --dir \"$2\" --source \"$(printf '"
+                        + octal + "')\"");
+        ProcessBuilder builder = new ProcessBuilder(
+                        "sh",
+                        script.toString(),
+                        System.getProperty("java.home") + "/bin/java",
+                        cluster.local().directory().toString())
+                .redirectErrorStream(true);
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("LC_ALL", "C.UTF-8");
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        return new Command(process.waitFor(), output, "");
+    }
+
+    private static String create(String key) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(cluster.local().urls().getFirst() + "/v1/rules"))
+                .header("Authorization", "Bearer " + cluster.local().token())
+                .header("Content-Type", "application/json")
+                .header("Idempotency-Key", key)
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        "{\"source\": \"pub-2\", \"from\": \"" + NOW + "\", \"to\": \"2027-01-05T13:00:00Z\"}"))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return JsonMapper.shared()
+                    .readTree(http.send(request, HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .required("rule_id")
+                    .asString();
+        }
+    }
+}
