@@ -1,0 +1,89 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Replica;
+import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A wrong value that is copied before it is compared must not become the majority's. {@link WrongStateTest} meets that only by chance. */
+class SpreadingStateTest {
+    private static final long SEED = Long.getLong("wrong.seed", 0);
+    private static final long HOUR_MS = 3_600_000;
+    private static final int NEEDY = 3;
+
+    /** The needy node finds its own checkpoints of these shards unusable, once each, and so copies another's. */
+    private final Set<ShardId> unusable = new HashSet<>();
+
+    @Test
+    @KnownIssue(failsWith = "the mends of the replica with the wrong entry")
+    void aWrongEntryIsMendedThoughItWasCopiedWhileTheSoundReplicaWasAway() {
+        assertMended(true);
+    }
+
+    @Test
+    void soIsOneThatWasNot() {
+        assertMended(false);
+    }
+
+    private void assertMended(boolean soundIsAway) {
+        Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
+        Schedule schedule = new Schedule(SEED, Setup.small(16, false, 200), real -> needing(WrongValue.LEDGER_ENTRY.in(real, trigger)));
+        World world = schedule.world();
+        send(schedule);
+        world.node(NEEDY).noteWrongState();
+        world.node(NEEDY).crash();
+        world.scheduler().runFor(10_000);
+        trigger.arm(world);
+        send(schedule);
+        assertThat(trigger.victim()).as("the replica with the wrong value").isNotNull();
+        ShardId shard = trigger.victim().shard();
+        Node sound = world.node(trigger.victim().node().id() == 1 ? 2 : 1);
+
+        if (soundIsAway) {
+            sound.crash();
+            unusable.add(shard);
+        }
+        world.node(NEEDY).start();
+        world.scheduler().runFor(30_000);
+        if (soundIsAway) {
+            sound.start();
+        }
+        send(schedule);
+        world.scheduler().runFor(30_000);
+
+        assertThat(trigger.victim().node().report().mends())
+                .as("the mends of the replica with the wrong entry")
+                .anyMatch(mend -> mend.shard().equals(shard));
+        schedule.auditEnd(schedule.sealAll());
+    }
+
+    private static void send(Schedule schedule) {
+        for (int step = 0; step < 10; step++) {
+            schedule.sendVerdicts(2);
+            schedule.sendThenSkip(8, HOUR_MS / 4);
+            schedule.world().scheduler().runFor(1500);
+        }
+    }
+
+    private Replica.Factory needing(Replica.Factory real) {
+        return Interposer.around(Replica.Factory.class, real, (method, arguments, call) -> {
+            if (method.equals("open")
+                    && arguments[0] instanceof ReplicaContext context
+                    && arguments[1] instanceof Checkpoint own
+                    && context.node() == NEEDY
+                    && unusable.remove(context.shard())) {
+                arguments[1] = new Checkpoint(own.index(), new byte[] {1}, own.files());
+            }
+            return call.get();
+        });
+    }
+}
