@@ -10,4 +10,4 @@ saturated, but a nice value stays, and can't be taken back without a privilege. 
 
 **Cost.** On saturated cores, or where a node lacks `LimitNICE`, a recount now takes an equal share from the threads that serve clicks.
 
-**Test.** `RecountServiceTest.theSealsRecountIsNoNicerThanTheNode`.
+**Test.** `RecountServiceTest.theSealsRecountIsNoNicerThanTheNode`. Beside the same 14 threads `SealAndAuditTest` then passed, in one run.

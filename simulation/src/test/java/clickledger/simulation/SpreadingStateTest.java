@@ -36,7 +36,8 @@ class SpreadingStateTest {
 
     private void assertMended(boolean soundIsAway) {
         Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
-        Schedule schedule = new Schedule(SEED, Setup.small(16, false, 200), real -> needing(WrongValue.LEDGER_ENTRY.in(real, trigger)));
+        Schedule schedule = new Schedule(
+                SEED, Setup.small(16, false, 200), real -> needing(WrongValue.LEDGER_ENTRY.in(real, trigger)));
         World world = schedule.world();
         send(schedule);
         world.node(NEEDY).noteWrongState();
