@@ -79,7 +79,7 @@ final class MembershipSchedule {
                 .filter(node -> !node.equals(sleeper) && isActive(node))
                 .toList());
         String address = "node" + (world.nodes().size() + 1) + ":1";
-        Node fresh = world.enlist(inspector.ask(ShardId.CONTROL, new RosterChange.Add(address, "", null)));
+        Node fresh = world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add(address, "", null)));
         living.add(fresh);
         fresh.start();
         if (scheduler.chance(0.3)) {

@@ -144,7 +144,7 @@ class MembershipTest {
     }
 
     private Node enlist() {
-        return world.enlist(inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)));
+        return world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)));
     }
 
     private void drain(int node) {

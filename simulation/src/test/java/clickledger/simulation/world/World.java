@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A cluster of simulated machines that run the shipping consensus, logs, disk identity and catch-up. It knows nothing of clicks. */
@@ -126,10 +127,11 @@ public final class World {
         return nodes.get(id - 1);
     }
 
-    /** The machine for a node that this roster has added, with the addresses that the operator's command gives it. */
-    public Node enlist(Roster roster) {
-        Node node = new Node(this, roster.lastId());
+    /** Adds a machine, has the roster changed, which may name it before it answers, and gives it the addresses. */
+    public Node enlist(Supplier<Roster> change) {
+        Node node = new Node(this, nodes.size() + 1);
         nodes.add(node);
+        Roster roster = change.get();
         try {
             RosterCopy.write(node.configDisk(), Roster.forNewNode(roster.replicas(), roster.seats()));
         } catch (IOException e) {
