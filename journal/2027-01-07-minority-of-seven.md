@@ -1,10 +1,24 @@
-# From seven nodes on, a minority stops shards (open)
+# From seven nodes on, a minority stopped shards (K71)
 
-**Found by** the independent checks of histories and of clocks, made by a model (K71).
+**Found by** the independent checks of histories and of clocks, made by a model (`known_l1_minority_of_seven.py`, `zone_minority.py`).
 
-**Cause.** A shard has five replicas at most by default, so three of seven nodes can be its majority. With zones of five, one and one nodes, three replicas must lie in the large zone.
-`nodes add` never raises `replicas`.
+**How it showed.** Three of seven nodes were killed, and a shard stopped. With zones of five, one and one nodes, the loss of the large zone did the same, and nothing had warned of it.
 
-**Not tried yet.** The plan is more replicas by default up to nine nodes, and that `init`, `nodes add` and `status` say which failures are survived.
+**Cause.** A shard had five replicas at most by default, and `nodes add` never raised the number.
 
-**Test.** `MinorityTest`, expected to fail for seven to nine nodes and for the large zone.
+**Fix.** The default is now the fewest replicas that survive any minority: 7 for seven or eight nodes, and 9 for nine or ten. From eleven nodes on, creation demands a choice. `nodes add`
+raises the replicas as the cluster grows, unless the operator has chosen a number. `init` and `status` say how many nodes may be lost and which zones may not, and `status` gives the command that
+raises it, so an existing cluster is told after the upgrade.
+
+The raise is in the command and not in the roster's `Add`. A program that adds a node over HTTP in order to remove another would otherwise find its removal refused.
+
+**The large zone has no fix.** To serve without zone a, the nodes b and c must be a quorum. To serve without any three nodes, four nodes of a must be one. Those two have no node in common, so both could
+confirm different histories. From seven nodes on, where the default has changed, creation therefore refuses such zones until `replicas` is set, and explains both choices. `zone_minority.py` assumes that `init`
+accepts them, and now stops there; with `replicas=3` added, it passes. Its expected failure in `MinorityTest` became a test of that refusal and of what is said for each choice. A cluster that *grows* into such zones is only told, by `status`.
+
+**What remains.** Past ten nodes, no setting survives any minority.
+
+**Cost.** By default nearly every node holds all the data: 7 copies in place of 5 on seven nodes, 9 on nine, and 5 in place of 3 on a cluster grown to five. A leader sends to as many more followers. That was not timed. After growing to five,
+removing a node needs `nodes replicas 3` first.
+
+**Tests.** `MinorityTest`, and the system test `MembershipTest`, which now expects the fifth node to bring five replicas.

@@ -36,10 +36,13 @@ class MembershipTest {
             cluster.store("/v1/clicks", clicks);
 
             nodes("add", "--no-wait");
-            assertThat(replicasOn(nodes("add"), 5)).isBetween(4L, 5L);
-            assertThat(replicasOn(nodes("replicas", "5"), 5)).isEqualTo(7);
+            assertThat(replicasOn(nodes("add"), 5))
+                    .as("five nodes get five replicas")
+                    .isEqualTo(7);
             assertThat(run("drain", "5").err()).contains("5 replicas need as many active nodes");
-            nodes("replicas", "3");
+            assertThat(replicasOn(nodes("replicas", "3"), 5)).isBetween(4L, 5L);
+            assertThat(Command.run(directory, "status").out())
+                    .contains("any 1 of 5 nodes", "clickledger nodes replicas 5");
 
             assertThat(replicasOn(nodes("drain", "2"), 2)).isZero();
             cluster.local().node(3).kill();

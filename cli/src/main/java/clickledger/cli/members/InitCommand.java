@@ -6,8 +6,10 @@ import clickledger.cli.node.NewCluster;
 import clickledger.cli.node.NodeAddress;
 import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.backup.Restore;
+import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
+import clickledger.cluster.config.Tolerance;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -74,6 +76,11 @@ public final class InitCommand implements Callable<Integer> {
             admin.writeNode(member.id(), address, configDir, Map.of());
             report.printf("%s: move it to %s, and run: %s%n", configDir, address.host(), firstStart());
         }
+        ClusterDefinition cluster = founding.definition();
+        report.printf(
+                "With %d replicas it survives %s.%n",
+                cluster.replicas(),
+                Tolerance.of(cluster.spec(), members, cluster.replicas()).inWords());
         report.printf("%s: the admin token and the certificate authority. Keep it off the nodes.%n", admin.directory());
         report.flush();
         return 0;

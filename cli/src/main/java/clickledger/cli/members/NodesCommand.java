@@ -115,7 +115,7 @@ public final class NodesCommand {
     }
 
     @Command(name = "replicas", description = "Set how many replicas each shard has.")
-    void replicas(@Parameters(paramLabel = "N", description = "3 to 7.") int replicas, @Mixin Common common)
+    void replicas(@Parameters(paramLabel = "N", description = "3 to 9.") int replicas, @Mixin Common common)
             throws IOException {
         run(common, client -> client.postRepeatable("/v1/replicas", Map.of("replicas", replicas)));
     }

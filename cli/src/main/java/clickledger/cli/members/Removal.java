@@ -22,7 +22,7 @@ final class Removal {
         int replicas = nodes.get("replicas").intValue();
         if (staying < replicas) {
             throw new ConfigException(replicas + " replicas need as many active nodes, but there would be " + staying
-                    + "; no node was removed");
+                    + "; no node was removed. To go on with fewer, first run: clickledger nodes replicas N");
         }
         List<Integer> listed = nodes.get("nodes")
                 .valueStream()

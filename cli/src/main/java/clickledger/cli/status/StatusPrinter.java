@@ -32,6 +32,9 @@ record StatusPrinter(
                 health.get("now").stringValue("an unknown time"),
                 health.get("node"));
         health.get("checks").forEach(this::printCheck);
+        if (health.path("survives").isString()) {
+            output.line("%-11s %s", "survives", health.get("survives").stringValue());
+        }
         if (!health.at("/upgrade/state").stringValue("none").equals("none")) {
             output.line("%-11s %s", "upgrade", UpgradeCommand.summary(health.get("upgrade")));
         }

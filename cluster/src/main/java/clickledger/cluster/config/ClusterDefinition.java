@@ -68,7 +68,12 @@ public record ClusterDefinition(
             byte[] adminTokenSha256,
             boolean local) {
         int nodes = founders.size();
-        int replicas = settings.find(Setting.REPLICAS).orElse(nodes >= 5 ? 5 : Math.min(nodes, 3));
+        int replicas = settings.find(Setting.REPLICAS).orElse(Tolerance.replicasForAnyMinority(nodes));
+        if (replicas > Tolerance.MAX_REPLICAS) {
+            throw new ConfigException(
+                    "to survive any minority, " + nodes + " nodes would each hold nearly all the data; choose with"
+                            + " --set replicas=N, where 3 survive any one node, 5 any two, 7 any three and 9 any four");
+        }
         if (replicas > nodes) {
             throw new ConfigException("setting replicas is " + replicas + ", but there are only " + nodes + " nodes");
         }
@@ -91,6 +96,9 @@ public record ClusterDefinition(
                 settings.get(Setting.SALTING),
                 new SecureRandom().nextLong(),
                 settings.get(Setting.SEGMENT_ROWS));
+        if (settings.find(Setting.REPLICAS).isEmpty()) {
+            requireNoZoneSacrificed(spec, founders, replicas);
+        }
         return new ClusterDefinition(
                 spec,
                 replicas,
@@ -100,6 +108,19 @@ public record ClusterDefinition(
                 settings.texts(Setting.OF_CLUSTER),
                 null,
                 FormatVersion.newest());
+    }
+
+    /** Where one zone has about half of the nodes, no choice survives both that zone and any minority of the nodes. */
+    private static void requireNoZoneSacrificed(ClusterSpec spec, List<Member> founders, int replicas) {
+        Tolerance most = Tolerance.of(spec, founders, replicas);
+        if (replicas > 5
+                && !most.vitalZones().isEmpty()
+                && Tolerance.of(spec, founders, 3).vitalZones().isEmpty()) {
+            throw new ConfigException("zone " + most.vitalZones().getFirst()
+                    + " is too large. Even out the zones, or choose:"
+                    + " --set replicas=" + replicas + " survives any " + most.anyNodes() + " nodes but not that zone,"
+                    + " and --set replicas=3 survives any one zone");
+        }
     }
 
     /** This new cluster, with its own identity and nodes, going on from a snapshot of an old one. */

@@ -29,7 +29,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
             new Setting<>("billing.currency", "USD", "an ISO 4217 code such as USD", SettingText::currency);
     public static final Setting<Salting> SALTING = choice("salting", "hot", Salting.class);
     public static final Setting<Integer> SHARDS = number("shards", "", 1, Partitions.COUNT);
-    public static final Setting<Integer> REPLICAS = number("replicas", "", 1, 7);
+    public static final Setting<Integer> REPLICAS = number("replicas", "", 1, Tolerance.MAX_REPLICAS);
     public static final Setting<Integer> SEGMENT_ROWS = number("segment.rows", "1000000", 1000, 4_000_000);
     public static final Setting<Purpose> PURPOSE = choice("purpose", "production", Purpose.class);
 

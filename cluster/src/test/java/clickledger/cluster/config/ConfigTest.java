@@ -70,13 +70,13 @@ class ConfigTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3,3", "4,3", "5,5", "9,5", "30,5"})
+    @CsvSource({"3,3", "4,3", "5,5", "9,5", "9,9", "30,5"})
     void placesReplicasEvenlyAndNoZoneHoldsAMajority(int nodes, int replicas) {
         List<Member> members = IntStream.rangeClosed(1, nodes)
                 .mapToObj(id -> new Member(id, "", "", "zone-" + id % 3))
                 .toList();
-        ClusterDefinition cluster =
-                ClusterDefinition.create(new Settings(Map.of(), List.of()), members, null, new byte[0], true);
+        ClusterDefinition cluster = ClusterDefinition.create(
+                new Settings(Map.of("replicas", "" + replicas), Setting.OF_CLUSTER), members, null, new byte[0], true);
         Placement placement = cluster.placement();
         List<List<Integer>> groups = cluster.spec().shards(ShardId.Kind.CLICK).stream()
                 .map(placement::nodes)

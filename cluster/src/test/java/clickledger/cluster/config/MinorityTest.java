@@ -1,9 +1,9 @@
 package clickledger.cluster.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.replica.ShardId;
-import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -11,36 +11,39 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** With default settings, each shard keeps a majority of its replicas without any minority of the nodes or zones. */
+/** With default settings, each shard keeps a majority of its replicas without any minority of the nodes. */
 class MinorityTest {
     @ParameterizedTest
-    @ValueSource(ints = {3, 4, 5, 6})
-    void upToSixNodes(int nodes) {
-        assertSurvives(nodes);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {7, 8, 9})
-    @KnownIssue(failsWith = "a minority of the nodes stops")
-    void fromSevenNodesOn(int nodes) {
+    @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9, 10})
+    void upToTenNodes(int nodes) {
         assertSurvives(nodes);
     }
 
     @Test
-    @KnownIssue(failsWith = "one zone of three stops")
-    void oneLargeZoneOfThree() {
-        String zones = "aaaaabc";
-        ClusterDefinition cluster = define(zones);
-        for (ShardId shard : cluster.spec().allShards()) {
-            List<Integer> nodes = cluster.placement().nodes(shard);
-            assertThat(nodes.stream().filter(id -> zones.charAt(id - 1) == 'a').count() * 2)
-                    .withFailMessage("one zone of three stops %s", shard)
-                    .isLessThan(nodes.size());
-        }
+    void moreNodesNeedAChoice() {
+        assertThatThrownBy(() -> define("abcdefghijk")).hasMessageContaining("--set replicas=N");
+        assertThat(survives("abcdefghijk", 5)).isEqualTo("the loss of any 2 of 11 nodes, or of any one zone");
+    }
+
+    /** The survivors of that zone's loss, and those of a minority's, may have no node in common. */
+    @Test
+    void oneLargeZoneOfThreeNeedsAChoice() {
+        assertThatThrownBy(() -> define("aaaaabc")).hasMessageStartingWith("zone a is too large");
+        assertThat(survives("aaaaabc", 7)).isEqualTo("the loss of any 3 of 7 nodes, but not of zone a");
+        assertThat(survives("aaaaabc", 3))
+                .isEqualTo(
+                        "the loss of any 1 of 7 nodes, or of any one zone; for any 3 nodes, run: clickledger nodes replicas 7");
+        assertThat(survives("aaabbcc", define("aaabbcc").replicas()))
+                .isEqualTo("the loss of any 3 of 7 nodes, or of any one zone");
+    }
+
+    private static String survives(String zones, int replicas) {
+        ClusterDefinition cluster = define(zones, Map.of("replicas", "" + replicas));
+        return Tolerance.of(cluster.spec(), cluster.founders(), replicas).inWords();
     }
 
     private static void assertSurvives(int nodes) {
-        ClusterDefinition cluster = define("abcdefghi".substring(0, nodes));
+        ClusterDefinition cluster = define("abcdefghij".substring(0, nodes));
         int minority = (nodes - 1) / 2;
         for (ShardId shard : cluster.spec().allShards()) {
             assertThat(cluster.placement().nodes(shard))
@@ -51,9 +54,13 @@ class MinorityTest {
 
     /** One node for each letter, which is its zone. */
     private static ClusterDefinition define(String zones) {
+        return define(zones, Map.of());
+    }
+
+    private static ClusterDefinition define(String zones, Map<String, String> settings) {
         List<Member> members = IntStream.rangeClosed(1, zones.length())
                 .mapToObj(id -> new Member(id, "", "", zones.substring(id - 1, id)))
                 .toList();
-        return ClusterDefinition.create(new Settings(Map.of(), List.of()), members, null, new byte[0], true);
+        return ClusterDefinition.create(new Settings(settings, Setting.OF_CLUSTER), members, null, new byte[0], true);
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
+import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.cluster.members.Roster.Duty;
 import clickledger.core.replica.ShardId;
@@ -90,8 +91,12 @@ class RosterChangeTest {
         List<Member> members = IntStream.rangeClosed(1, nodes)
                 .mapToObj(id -> new Member(id, "host" + id + ":1", "http://host" + id, "zone-" + id % 3))
                 .toList();
-        return Roster.founding(
-                ClusterDefinition.create(new Settings(Map.of(), List.of()), members, null, new byte[0], true));
+        return Roster.founding(ClusterDefinition.create(
+                new Settings(Map.of("replicas", "" + Math.min(nodes, 5)), Setting.OF_CLUSTER),
+                members,
+                null,
+                new byte[0],
+                true));
     }
 
     private static long moves(Roster before, Roster after) {

@@ -1,6 +1,7 @@
 package clickledger.server.admin;
 
 import clickledger.cluster.config.SettingText;
+import clickledger.cluster.config.Tolerance;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.Peers;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class NodeRoutes {
     private static final Pattern URL = Pattern.compile("https?://[\\w.:\\[\\]-]{1,255}");
     private static final Pattern ZONE = Pattern.compile("[\\w.-]{1,64}");
-    private static final int MAX_REPLICAS = 7;
 
     private final NodeServices node;
 
@@ -96,8 +96,8 @@ public final class NodeRoutes {
 
     private CompletableFuture<Nodes> setReplicas(Call call) {
         Integer replicas = call.json(ReplicaCount.class).replicas();
-        if (replicas == null || replicas < 3 || replicas > MAX_REPLICAS) {
-            throw Problem.invalid("replicas must be from 3 to " + MAX_REPLICAS);
+        if (replicas == null || replicas < 3 || replicas > Tolerance.MAX_REPLICAS) {
+            throw Problem.invalid("replicas must be from 3 to " + Tolerance.MAX_REPLICAS);
         }
         return audited(call, new RosterChange.SetReplicas(replicas));
     }

@@ -1,5 +1,6 @@
 package clickledger.server.admin.health;
 
+import clickledger.cluster.config.Tolerance;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.Peers;
 import clickledger.core.clicks.ClickShardStatus;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The operator's view of the cluster, as one node sees it. What is out of reach is null.
  *
  * @param measuredAt real time, by which the differences between two answers' totals become rates
+ * @param survives in words, what may be destroyed once all replicas serve
  */
 public record Health(
         boolean healthy,
@@ -31,6 +33,7 @@ public record Health(
         @Nullable Instant now,
         Instant measuredAt,
         List<Diagnosis.Check> checks,
+        @Nullable String survives,
         List<NodeHealth> nodes,
         List<ClickShard> clickShards,
         List<LedgerShard> ledgerShards,
@@ -150,6 +153,7 @@ public record Health(
                 nowMs == null ? null : Instant.ofEpochMilli(nowMs),
                 measuredAt,
                 checks,
+                survives(survey.progress()),
                 survey.progress().nodes().stream()
                         .map(view -> NodeHealth.of(view, survey.details()))
                         .toList(),
@@ -162,6 +166,20 @@ public record Health(
                 hotAds(survey),
                 mends(survey.details(), measuredAt.minus(MENDS_SHOWN_FOR)),
                 upgrade);
+    }
+
+    private static @Nullable String survives(Survey.Progress progress) {
+        List<List<Integer>> groups = progress.spec().allShards().stream()
+                .map(shard -> ShardView.of(shard, progress.nodes()).voters())
+                .toList();
+        return groups.stream().anyMatch(List::isEmpty)
+                ? null
+                : Tolerance.of(
+                                groups,
+                                progress.nodes().stream()
+                                        .map(Peers.NodeView::member)
+                                        .toList())
+                        .inWords();
     }
 
     private static ClickShard clickShard(ShardId shard, Survey survey) {
