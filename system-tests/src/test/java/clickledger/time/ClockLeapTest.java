@@ -4,12 +4,17 @@ import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cli.backup.HttpBackupSource;
 import clickledger.cli.local.LocalCluster;
 import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.backup.Backup;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.BackupSource;
 import clickledger.server.node.Node;
 import clickledger.support.Command;
 import clickledger.support.EmbeddedCluster;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,7 +108,26 @@ class ClockLeapTest {
                 assertThat(Instant.parse(backup.required("complete_through").asString()))
                         .isBetween(before.minusSeconds(5), Instant.now());
             }
+
+            // In an upgrade that is not finished, the release before must be able to read it too.
+            BackupFolder backups = new BackupFolder(folder.resolve("backups"));
+            new Backup(inFormatOne(new HttpBackupSource(client)), backups, _ -> {}).take(1, false);
+            assertThat(backups.read("000003").completeThroughMs()).isLessThan(System.currentTimeMillis());
+            assertThat(folder.resolve("backups/000003.snapshot"))
+                    .content(StandardCharsets.ISO_8859_1)
+                    .contains("checkpoints")
+                    .doesNotContain("askedAtMs");
+            backUp();
+            assertThat(folder.resolve("backups")).isDirectoryNotContaining("glob:**/000003.*");
         }
+    }
+
+    private static BackupSource inFormatOne(BackupSource source) {
+        return (BackupSource) Proxy.newProxyInstance(
+                BackupSource.class.getClassLoader(),
+                new Class<?>[] {BackupSource.class},
+                (_, method, arguments) ->
+                        method.getName().equals("formatVersion") ? 1 : method.invoke(source, arguments));
     }
 
     private EmbeddedCluster start(boolean asOnSeparateMachines) throws IOException {

@@ -27,7 +27,6 @@ public final class Backup {
     public record Result(String snapshot, String completeThrough, long copiedFiles, long copiedBytes) {}
 
     private static final int MAX_ROUNDS = 8;
-    private static final long MAX_UNNOTED_AHEAD_MS = 2000;
     private static final Duration HOLD = Duration.ofMinutes(2);
     private static final Duration CHECKPOINT_LIMIT = Duration.ofMinutes(2);
 
@@ -54,7 +53,7 @@ public final class Backup {
             return existing;
         });
         Snapshot snapshot = fittingSnapshot();
-        String name = folder.add(snapshot);
+        String name = folder.add(snapshot, source.formatVersion());
         folder.prune(keep, progress);
         return new Result(
                 name,
@@ -97,10 +96,10 @@ public final class Backup {
                         spec,
                         spec.allShards().stream().map(taken::get).toList(),
                         spec.manualClock() ? 0 : source.leaptMs(),
-                        0);
+                        askedAtMs);
                 problem = snapshot.misfit();
                 if (problem.isEmpty()) {
-                    return askedAtMs != 0 && mayNoteTheTime(snapshot) ? snapshot.askedAt(askedAtMs) : snapshot;
+                    return snapshot;
                 }
             }
             if (round == MAX_ROUNDS) {
@@ -108,11 +107,6 @@ public final class Backup {
             }
             progress.accept("starting the last round again: " + problem.get());
         }
-    }
-
-    /** The release before can't read such a snapshot. Until an upgrade is finished, only a false claim is worse than that. */
-    private boolean mayNoteTheTime(Snapshot snapshot) {
-        return source.formatVersion() >= 2 || snapshot.stampMs() > source.earliestNowMs() + MAX_UNNOTED_AHEAD_MS;
     }
 
     /** Takes and copies new checkpoints of all shards of a kind, and says what went wrong. */

@@ -8,6 +8,7 @@ import clickledger.cluster.machine.SmallFile;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.Format;
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.Durable;
@@ -35,11 +36,21 @@ import java.util.regex.Pattern;
 public record BackupFolder(Disk disk) {
     private static final int FORMAT = 2;
     private static final String SUFFIX = ".snapshot";
+    private static final String ASKED_SUFFIX = ".asked";
     private static final String LOCK = "lock";
     private static final Pattern SHARD_FOLDER = Pattern.compile("(click|ledger|control)-\\d+");
     /** The root of a new disk has {@code lost+found}. */
-    private static final Set<String> BEFORE_THE_FIRST_SNAPSHOT =
-            Set.of(LOCK, BackedUpFiles.CANDIDATES, "lost+found", "000001.snapshot.draft");
+    private static final Set<String> BEFORE_THE_FIRST_SNAPSHOT = Set.of(
+            LOCK,
+            BackedUpFiles.CANDIDATES,
+            "lost+found",
+            "000001.snapshot.draft",
+            "000001.asked",
+            "000001.asked.draft");
+
+    /** {@link Snapshot#askedAtMs} in a file of its own, while the release before must be able to read the snapshot. */
+    @Format(value = "backup.asked", since = 2)
+    private record Asked(long atMs) {}
 
     public BackupFolder(Path directory) {
         this(new LocalDisk(directory));
@@ -86,9 +97,14 @@ public record BackupFolder(Disk disk) {
     }
 
     public Snapshot read(String name) throws IOException {
-        return SmallFile.read(disk, name + SUFFIX, FORMAT, Snapshot.class)
+        Snapshot stored = SmallFile.read(disk, name + SUFFIX, FORMAT, Snapshot.class)
                 .map(Migration::snapshot)
                 .orElseThrow(() -> new ConfigException(describe() + " has no snapshot " + name));
+        return stored.askedAtMs() != 0
+                ? stored
+                : SmallFile.readUnlessDamaged(disk, name + ASKED_SUFFIX, FORMAT, Asked.class)
+                        .map(asked -> stored.askedAt(asked.atMs()))
+                        .orElse(stored);
     }
 
     /** The name of the newest that isn't damaged. */
@@ -111,9 +127,10 @@ public record BackupFolder(Disk disk) {
 
     String sha256(String name) throws IOException {
         try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            disk.read(name + ASKED_SUFFIX).ifPresent(digest::update);
             return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("SHA-256")
-                            .digest(disk.read(name + SUFFIX).orElseThrow()));
+                    .formatHex(digest.digest(disk.read(name + SUFFIX).orElseThrow()));
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
@@ -133,9 +150,13 @@ public record BackupFolder(Disk disk) {
     }
 
     /** Ends a backup, whose files must all be there, and returns its name. */
-    String add(Snapshot snapshot) throws IOException {
+    String add(Snapshot snapshot, int formatVersion) throws IOException {
         String name = String.format(Locale.ROOT, "%06d", snapshots().isEmpty() ? 1 : Long.parseLong(newest()) + 1);
-        SmallFile.write(disk, name + SUFFIX, FORMAT, snapshot);
+        boolean apart = formatVersion < 2 && snapshot.askedAtMs() != 0;
+        if (apart) {
+            SmallFile.write(disk, name + ASKED_SUFFIX, FORMAT, new Asked(snapshot.askedAtMs()));
+        }
+        SmallFile.write(disk, name + SUFFIX, FORMAT, apart ? snapshot.askedAt(0) : snapshot);
         return name;
     }
 
@@ -179,6 +200,11 @@ public record BackupFolder(Disk disk) {
         // Oldest first, or a crash could leave one that seems to be the last before a leap.
         for (String name : dropped) {
             disk.delete(name + SUFFIX);
+        }
+        for (String file : disk.list("")) {
+            if (file.matches("\\d{6,}\\" + ASKED_SUFFIX) && !disk.exists(file.replace(ASKED_SUFFIX, SUFFIX))) {
+                disk.delete(file);
+            }
         }
         for (Map.Entry<ShardId, Set<FileRef>> shard : kept.entrySet()) {
             files(shard.getKey()).prune(shard.getValue());

@@ -37,8 +37,9 @@ public final class TokenTable implements Concern {
 
     sealed interface Entry {}
 
+    /** @param mayPassLimit if it is an operator's, and there would otherwise be too few to revoke one */
     @Format("tokens.log.created")
-    record Created(Token token) implements Entry {}
+    record Created(Token token, @Since(2) boolean mayPassLimit) implements Entry {}
 
     /** @param adminSha256 null in entries from before the last operator token was protected */
     @Format("tokens.log.revoked")
@@ -66,7 +67,7 @@ public final class TokenTable implements Concern {
     @Override
     public Object apply(Object entry) {
         return switch ((Entry) entry) {
-            case Created(Token token) -> create(token);
+            case Created(Token token, boolean mayPassLimit) -> create(token, mayPassLimit);
             case Revoked revoked -> revoke(revoked);
         };
     }
@@ -104,7 +105,8 @@ public final class TokenTable implements Concern {
     private Entry creation(Create request, Token.Act act) {
         requireUnrevoked(request.by());
         return new Created(
-                new Token(request.name(), request.role(), request.advertiserId(), request.sha256(), act, null));
+                new Token(request.name(), request.role(), request.advertiserId(), request.sha256(), act, null),
+                request.role() == Role.OPERATOR && control.replica().formatVersion() >= 2);
     }
 
     /** The node that asks may have missed the revocation. One of {@code admin} may be that of a restored cluster's old token. */
@@ -128,15 +130,18 @@ public final class TokenTable implements Concern {
     }
 
     private boolean isLastOperator(String name, String adminSha256) {
-        Stream<String> operators = byName.values().stream()
-                .filter(token -> token.role() == Role.OPERATOR && token.revoked() == null)
-                .map(Token::name);
         return Stream.concat(
-                        operators,
+                        operators(),
                         Stream.of(admin(adminSha256))
                                 .filter(admin -> admin.revoked() == null)
                                 .map(Token::name))
                 .allMatch(name::equals);
+    }
+
+    private Stream<String> operators() {
+        return byName.values().stream()
+                .filter(token -> token.role() == Role.OPERATOR && token.revoked() == null)
+                .map(Token::name);
     }
 
     private static Refusal lastOperator(String name) {
@@ -151,14 +156,14 @@ public final class TokenTable implements Concern {
                 : new Token(Token.ADMIN, Role.OPERATOR, null, sha256, created, null);
     }
 
-    private Object create(Token token) {
+    private Object create(Token token, boolean mayPassLimit) {
         Token known = byName.get(token.name());
         if (known != null) {
             return known.sha256().equals(token.sha256())
                     ? known
                     : new Refusal(Refusal.Code.CONFLICT, "there is or was a token named " + token.name());
         }
-        return byName.size() < MAX_TOKENS
+        return byName.size() < MAX_TOKENS || (mayPassLimit && operators().count() < 2)
                 ? put(token)
                 : new Refusal(Refusal.Code.CONFLICT, "a cluster holds at most " + MAX_TOKENS + " tokens");
     }

@@ -10,7 +10,9 @@ import clickledger.core.tokens.TokenRequests.Create;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.core.tokens.TokenRequests.Revoke;
 import clickledger.server.http.FakeCluster;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -76,5 +78,36 @@ class TokenTableTest {
 
         assertThat(control.send(new ReadChanges(0, true))).isNotDone();
         assertThat(control.ask(new ReadChanges(0, false)).tokens()).hasSize(1);
+    }
+
+    @Test
+    void atTheLimitTheLastOperatorTokenCanStillBeReplaced() {
+        createForAdvertisers(100_000);
+        assertThatThrownBy(() -> control.ask(new Create("edge", Role.INGEST, null, "edge's", "admin")))
+                .hasMessageContaining("at most 100000 tokens");
+
+        String leaked = "admin";
+        for (String heir : List.of("ops-1", "ops-2", "ops-3")) {
+            control.ask(new Create(heir, Role.OPERATOR, null, heir + "'s", leaked));
+            assertThat(control.ask(new Revoke(leaked, heir, ADMIN_SHA_256)).revoked())
+                    .isNotNull();
+            leaked = heir;
+        }
+        control.ask(new Create("second", Role.OPERATOR, null, "second's", "ops-3"));
+        assertThatThrownBy(() -> control.ask(new Create("third", Role.OPERATOR, null, "third's", "ops-3")))
+                .hasMessageContaining("at most 100000 tokens");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "a cluster holds at most 100000 tokens")
+    void eachOfTheAdvertisersCanHaveAToken() {
+        createForAdvertisers(400_000);
+        assertThat(control.entries()).isEqualTo(400_000);
+    }
+
+    private void createForAdvertisers(int count) {
+        for (long id = 1; id <= count; id++) {
+            control.ask(new Create("advertiser-" + id, Role.ADVERTISER, id, id + "'s", "admin"));
+        }
     }
 }
