@@ -33,8 +33,6 @@ public final class SegmentedIdIndex implements IdIndex {
 
     private static final int MAX_SEGMENT_BYTES = 64 << 20;
 
-    private static final int MIN_SEGMENT_MEMORY_BYTES = 4 << 20;
-
     /** A row's offset, its mark and its place in the table of ids. */
     private static final int ROW_OVERHEAD_BYTES = 20;
 
@@ -62,7 +60,7 @@ public final class SegmentedIdIndex implements IdIndex {
         this.archive = archive;
         segmentRows = Math.min(settings.segmentRows(), MAX_SEGMENT_ROWS);
         segmentMemoryBytes =
-                Math.max(MIN_SEGMENT_MEMORY_BYTES, settings.bufferBudgetBytes() / (Segments.MAX_UNWRITTEN + 1));
+                Math.max(Segments.MIN_BUDGET_BYTES, settings.bufferBudgetBytes()) / (Segments.MAX_UNWRITTEN + 1);
         hash = settings.hash();
         segments = new Segments(files, archive, state, settings.bufferBudgetBytes());
         table = new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.maxPartLines());

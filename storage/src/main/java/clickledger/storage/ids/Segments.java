@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's open segment and its rolled ones, and how long each keeps its memory and its files. On the loop only. */
 final class Segments {
-    /** This many rolled segments may wait in memory for their files, whatever the budget. */
+    /** This many rolled segments of the usual size may wait in memory for their files. */
     static final int MAX_UNWRITTEN = 3;
+
+    /** A smaller budget would make segments too small. */
+    static final int MIN_BUDGET_BYTES = 16 << 20;
 
     private static final int MAX_BUFFERED = 8;
 
@@ -144,7 +147,7 @@ final class Segments {
         rolled = Collections.unmodifiableList(longer);
         open = open.next();
         dropBuffers();
-        if (open.number() - MAX_UNWRITTEN > firstBuffered && bufferBytes() > bufferBudgetBytes) {
+        while (mustWriteOldest()) {
             // Copies take longer than the clicks do. Writing here bounds the memory, and slows the clicks.
             get(firstBuffered++).dropBuffer();
         }
@@ -227,6 +230,14 @@ final class Segments {
             bytes += get(number).bufferBytes();
         }
         return bytes;
+    }
+
+    /** The entry that fills a segment may take it well past its share, so the budget can be used up by fewer than are allowed. */
+    private boolean mustWriteOldest() {
+        long buffered = open.number() - firstBuffered;
+        return buffered > MAX_UNWRITTEN
+                ? bufferBytes() > bufferBudgetBytes
+                : buffered > 1 && bufferBytes() + open.memoryBytes() > Math.max(bufferBudgetBytes, MIN_BUDGET_BYTES);
     }
 
     private boolean hasTooManyBuffers() {

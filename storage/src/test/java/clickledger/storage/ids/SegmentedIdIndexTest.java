@@ -152,6 +152,21 @@ class SegmentedIdIndexTest {
     }
 
     @Test
+    void segmentsThatFullRequestsOverfillKeepToTheBudget() {
+        int budgetBytes = 24 << 20;
+        checked.close();
+        checked = new CheckedIndex(CheckedIndex.settings(1_000_000, 8L * budgetBytes));
+        String source = "https://news.example/" + "sport/".repeat(17);
+        for (int request = 0; request < 8; request++) {
+            checked.append(IntStream.range(0, 30_000)
+                    .mapToObj(_ -> new Attempt("%0128d".formatted(nextId++), 17, 4211, checked.nowMs, 250_000, source))
+                    .toList());
+
+            assertTrue(checked.index.memoryBytes() - checked.index.tableBytes() <= budgetBytes, "request " + request);
+        }
+    }
+
+    @Test
     void lookupsAreExactWhileAnotherThreadUpdatesTheTable() throws Exception {
         RandomTraffic traffic = new RandomTraffic(new Random(1));
         List<Future<IdCheckpoint>> checkpoints = new ArrayList<>();
