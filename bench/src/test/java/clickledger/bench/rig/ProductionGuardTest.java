@@ -33,7 +33,10 @@ class ProductionGuardTest {
         server.createContext("/v1/status", exchange -> reply(exchange, code, status));
         server.createContext("/v1/clicks", exchange -> {
             writes.incrementAndGet();
-            reply(exchange, 200, "{\"results\": []}");
+            long items = new String(exchange.getRequestBody().readAllBytes(), UTF_8)
+                    .lines()
+                    .count();
+            reply(exchange, 200, "{\"accepted\": " + items + ", \"results\": []}");
         });
         server.start();
         StringWriter said = new StringWriter();
