@@ -26,4 +26,4 @@ rejected verdict of a shed key. Only the archive knows.
 A real fault in such an id's history stays in its story; its bill is the recount's. Nothing on the click's path.
 
 **Test.** `SoundHistoriesTest`: both reported cases, and random histories over years with and without a recount whose digest is off, which gets every id judged again. 100 seeds pass.
-`WrongDecisionTest` shows that real faults are still mended.
+`WrongDecisionTest` shows that real faults are still mended. On a real node, the random history of 100 days with one long id, which had shown the false mends, now has none.
