@@ -38,7 +38,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Opens the folders that each release wrote with {@code fixtures/write.sh}: one node with a sealed day, an open day
  * that is partly in checkpoints and partly in the logs, and a backup. Also opens the three-node clusters of 0.2.0 that
  * {@code fixtures/write-killed.py} killed, which says what each holds. {@code 0.1.0-then-0.2.0} is the first
- * release's folder after 0.2.0 ran on it and took a backup. Their tokens are good for nothing else.
+ * release's folder after 0.2.0 ran on it and took a backup. {@code format-1} is of the builds with format version 1. Their tokens are good for nothing else.
  */
 class FixtureTest {
     private static final Instant NOW = Instant.parse("2027-01-06T11:00:00Z");
@@ -48,7 +48,7 @@ class FixtureTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.1.0-then-0.2.0"})
+    @ValueSource(strings = {"format-1", "0.2.0", "0.1.0-then-0.2.0"})
     void aDataDirectoryOfAnyReleaseOpensAndGoesOn(String release) throws IOException {
         try (ManualCluster cluster = new ManualCluster(unpack(release), NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
