@@ -18,4 +18,6 @@ click is void. The repeat finds that void, and the click is billed. A file with 
 
 A sender avoids it by not sending a void after a `retract_if_found` with its key, or by using `retract`.
 
+The check's script still fails: for the request, and also for the file, whose click it expects to be void and not its row refused.
+
 **Tests.** `FileReadingTest.aVoidBelowItsOwnRetractionIsRefused`. `RuleCommandsTest.aRepeatedRequestKeepsTheVoidThatFollowsARetraction` is expected to fail.

@@ -10,6 +10,6 @@ read that, the row is unconfirmed.
 Taking the time out of the id would make two clicks of one id conflict, and change the ids of files that are voided already. A code for "still void" in the answer
 would need a new format, and wouldn't say by which void.
 
-**Cost.** One story for each retracted row with no `verdict_id`, 16 at a time. A story lists an id's first 200 verdicts, so a later one is not found.
+**Cost.** One story for each retracted row with no `verdict_id`, 16 at a time. On a busy machine 30,000 rows took 31 s to retract, and 4 s to void. A story lists an id's first 200 verdicts, so a later one is not found.
 
 **Test.** `VoidFilesTest.aRetractionWithdrawsWhatTheRowGaveBeforeItsTimeWasMended`.
