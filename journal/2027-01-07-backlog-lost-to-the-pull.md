@@ -14,12 +14,15 @@ older ones, which had got `retry`, were over 24 h old at their next try.
 - the oldest valid new clicks, so that live senders don't pull past one that is still working through its backlog. A hundredth may be older.
   With the exact oldest, stray dates at the edge of the 24 h would hold the time back for good.
 
-A `local` cluster has the same rule with 5 s, and the exact oldest. It reads a whole request before it moves.
+A `local` cluster has the same rule, with the exact oldest. It reads a whole request before it moves.
+
+**What failed.** A `local` cluster at first took a step every 5 s, to be quick after a weekend. The independent check of this fix, made by a model, lost half of a backlog
+with a sender that retries every 20 s. A longer hold for refused clicks alone would be unknown to the other nodes, so the minute now holds everywhere.
 
 **What remains.** A sender that is silent for over a minute, or is under a hundredth of the new clicks and has none refused, can be passed.
 
-**Costs.** Each 23.5 h of an outage after the first take a minute, or 5 s on a `local` cluster, where the first click after a weekend now gets
-`retry` for 10 s. `sendersThatShareALeapPullOnlyAfterFifteenMinutes` therefore gives its three days 6 minutes, not 2; its bound of 14 minutes stays.
+**Costs.** Each 23.5 h of an outage after the first take a minute. So on a `local` cluster the first click after a weekend now gets
+`retry` for 2 minutes, unless the time is confirmed. `sendersThatShareALeapPullOnlyAfterFifteenMinutes` therefore gives its three days 6 minutes, not 2; its bound of 14 minutes stays, and it asserts the steps.
 
 **Tests.** `PullTest.aBacklogOfDaysThatIsAllInFlightLosesNothing` and `liveClicksDoNotPullPastASenderThatIsStillWorkingThroughItsBacklog`.
 

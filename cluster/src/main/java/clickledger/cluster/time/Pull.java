@@ -16,8 +16,6 @@ final class Pull {
     /** A sender that retries this often has its turn before the next step. */
     private static final long STEP_EVERY_MS = 60_000;
 
-    private static final long LOCAL_STEP_EVERY_MS = 5000;
-
     /** A leap may be this many times as long as the clicks have asked for it, since a burst soon passes. */
     private static final long LEAP_PER_WAIT = 60;
 
@@ -38,7 +36,7 @@ final class Pull {
     private final RecentLows tenths = new RecentLows(LONGEST_WAIT_MS);
 
     /** The times that must stay valid. The cluster time is one, as any node may have refused a click just past it. */
-    private final RecentLows keptValid;
+    private final RecentLows keptValid = new RecentLows(STEP_EVERY_MS);
 
     private long goalOffsetMs = NONE;
     private long longestWaitMs = LONGEST_WAIT_MS;
@@ -50,7 +48,6 @@ final class Pull {
     /** @param local whether any one click sets the goal */
     Pull(boolean local) {
         this.local = local;
-        keptValid = new RecentLows(local ? LOCAL_STEP_EVERY_MS : STEP_EVERY_MS);
     }
 
     /** Attempts past {@code latestMs} are rejected, and say nothing. */

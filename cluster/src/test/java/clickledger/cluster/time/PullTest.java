@@ -79,7 +79,14 @@ class PullTest {
         run(14 * MINUTE, Senders.BUSY);
         assertThat(farthestAheadMs).isLessThanOrEqualTo(0);
 
-        run(6 * MINUTE, Senders.BUSY);
+        run(2 * MINUTE, Senders.BUSY);
+        long stepMs = DAY - 30 * MINUTE;
+        assertThat(farthestAheadMs).isBetween(stepMs - 5 * MINUTE, 2 * stepMs);
+        for (int minute = 0; minute < 4; minute++) {
+            long beforeMs = farthestAheadMs;
+            run(MINUTE, Senders.BUSY);
+            assertThat(farthestAheadMs - beforeMs).isLessThanOrEqualTo(stepMs);
+        }
         assertThat(farthestAheadMs).isBetween(3 * DAY - 5 * MINUTE, 3 * DAY);
         assertThat(clocks.box(3).clock.status().leaptMs()).isBetween(3 * DAY - 5 * MINUTE, 3 * DAY + 2 * MINUTE);
     }
@@ -167,7 +174,7 @@ class PullTest {
 
     /** As {@code import} sends it. The oldest clicks go to another leader than the newest. */
     @ParameterizedTest
-    @CsvSource({"false, 50, 30000", "false, 5, 5000", "true, 3, 20000"})
+    @CsvSource({"false, 50, 30000", "false, 5, 5000", "true, 3, 20000", "true, 50, 20000"})
     void aBacklogOfDaysThatIsAllInFlightLosesNothing(boolean local, long retrySeconds, int clicks) {
         clocks = Clocks.running(3, local);
         long stoppedMs = clocks.trueMs;
