@@ -15,6 +15,9 @@ heartbeat, since that never passes what the leader knows this follower to have s
 
 With no leader there is no judgement, so the survivors of an outage go on saying that they serve.
 
+**A bug that the fix brought.** The independent check of these fixes, made by a model, grew a cluster twice in a row, and a sound node was not ready for 11 s. A replica that is dropped
+soon after it came stays until its invitation runs out, and gets no entries. Only a leader that names this node as a voter now counts. `MembershipTest.aNodeStaysReadyWhenAReplicaLeavesItSoonAfterItCame` shows it.
+
 **What remains.** A shard that writes nothing can't show a follower that would not store it. On the real clock every click shard writes twice a second.
 
 **Cost.** A follower that is 30 s behind at saturation now makes its node not ready.

@@ -102,6 +102,25 @@ class MembershipTest {
         assertThat(world.groups()).allMatch(group -> group.on(node.id()).serving());
     }
 
+    /** It keeps the replica until its invitation has run out, and gets no entries meanwhile. */
+    @Test
+    void aNodeStaysReadyWhenAReplicaLeavesItSoonAfterItCame() {
+        found(3);
+        Node fresh = enlist();
+        fresh.start();
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(3, Roster.Duty.DRAINED));
+        await(() -> world.group(SHARD).on(fresh.id()).serving());
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(3, Roster.Duty.ACTIVE));
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(fresh.id(), Roster.Duty.DRAINED));
+
+        for (int second = 0; second < 20; second++) {
+            add();
+            scheduler.runFor(1000);
+            assertThat(fresh.reports()).allMatch(ReplicaReport::serving);
+        }
+        assertThat(world.group(SHARD).isPlaced()).isTrue();
+    }
+
     @Test
     void writesStopAtTheReserveOfADiskThatEveryCommitNeeds() {
         found(3);

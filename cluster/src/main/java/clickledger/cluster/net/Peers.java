@@ -137,13 +137,16 @@ public final class Peers {
         return node == null ? OptionalInt.empty() : OptionalInt.of(node);
     }
 
-    /** How far the leaders that were heard lately have got, also those that this node hears but cannot reach. */
+    /**
+     * How far the leaders have got that were heard lately and count this node as a voter, also those that it hears but cannot
+     * reach.
+     */
     public Map<ShardId, Long> appliedByLeaders() {
         Map<ShardId, Long> indexes = new HashMap<>();
         latest.forEach((node, heartbeat) -> {
             if (node != self() && loop.elapsedMs() - heardMs.getOrDefault(node, 0L) < TIMEOUT_MS) {
                 heartbeat.replicas().stream()
-                        .filter(ReplicaReport::leading)
+                        .filter(replica -> replica.leading() && replica.voters().contains(self()))
                         .forEach(leader -> indexes.merge(leader.shard(), leader.appliedIndex(), Math::max));
             }
         });
