@@ -133,7 +133,7 @@ public final class Database implements AutoCloseable {
             Headway.during(statement, () -> {
                 try (ResultSet rows = statement.executeQuery(expand(sql))) {
                     while (rows.next()) {
-                        Headway.step();
+                        Headway.step(Headway.BLOCK);
                         reader.read(rows);
                     }
                 }

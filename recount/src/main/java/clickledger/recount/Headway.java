@@ -2,22 +2,35 @@ package clickledger.recount;
 
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.duckdb.DuckDBPreparedStatement;
 import org.duckdb.QueryProgress;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows another thread whether a thread that recounts gets anywhere. That is told by the blocks of files that it has read or written, and
+ * Shows another thread how far a thread that recounts has got. That is told by the blocks of files that it has read or written, and
  * the rows that DuckDB has processed. CPU time would not do, since DuckDB spins while it waits.
  */
 public final class Headway {
+    /** Its unit is 64 KiB that are read in a row, or one row of a result. */
+    static final int BLOCK = 1;
+
+    /** A small read or write, which may take a seek. */
+    static final int PAGE = 10;
+
+    private static final int STATEMENT = 100;
+    private static final int ROWS_A_UNIT = 100;
+
     private static final ThreadLocal<@Nullable Headway> WATCHED = new ThreadLocal<>();
 
     private final AtomicLong steps = new AtomicLong();
     private volatile @Nullable Statement running;
+
+    /** What the watching thread saw last. */
+    private @Nullable Statement seen;
+
+    private long seenRows;
+    private long rows;
 
     /** What is done with a statement, from its start to its last row. */
     interface Work {
@@ -33,19 +46,27 @@ public final class Headway {
         return headway;
     }
 
-    /** Equals an earlier mark only if the thread has stood still since. It may block for as long as the thread does. */
-    public Object mark() {
+    /** The work done so far. For one watching thread, which it may block for as long as the watched one is blocked. */
+    public long work() {
         Statement statement = running;
-        try {
-            return List.of(steps.get(), Objects.toString(statement == null ? null : progressOf(statement)));
-        } catch (SQLException _) {
-            // The statement has just ended.
-            return steps.get();
+        if (statement != null) {
+            long processed = rowsOf(statement);
+            long before = statement.equals(seen) ? seenRows : 0;
+            seen = statement;
+            seenRows = Math.max(processed, 0);
+            rows += Math.max(0, seenRows - before);
         }
+        return steps.get() + rows / ROWS_A_UNIT;
     }
 
-    private static @Nullable QueryProgress progressOf(Statement statement) throws SQLException {
-        return ((DuckDBPreparedStatement) statement).getQueryProgress();
+    private static long rowsOf(Statement statement) {
+        try {
+            QueryProgress progress = ((DuckDBPreparedStatement) statement).getQueryProgress();
+            return progress == null ? 0 : progress.getRowsProcessed();
+        } catch (SQLException _) {
+            // The statement has just ended.
+            return 0;
+        }
     }
 
     static void during(Statement statement, Work work) throws SQLException {
@@ -60,15 +81,14 @@ public final class Headway {
             work.run();
         } finally {
             headway.running = outer;
-            headway.steps.incrementAndGet();
+            headway.steps.addAndGet(STATEMENT);
         }
     }
 
-    /** A block of a file is read or written, or a row of a result has come. */
-    static void step() {
+    static void step(int units) {
         Headway headway = WATCHED.get();
         if (headway != null) {
-            headway.steps.incrementAndGet();
+            headway.steps.addAndGet(units);
         }
     }
 }

@@ -102,7 +102,7 @@ final class PageReader implements AutoCloseable {
         byte[] bytes = new byte[length];
         file.seek(offset);
         file.readFully(bytes);
-        Headway.step();
+        Headway.step(Headway.PAGE);
         return bytes;
     }
 

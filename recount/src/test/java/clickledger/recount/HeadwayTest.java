@@ -7,6 +7,7 @@ import static org.duckdb.DuckDBColumnType.BIGINT;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -29,15 +30,15 @@ class HeadwayTest {
         try {
             Headway headway = watched.join();
             isHeld.join();
-            Set<Object> marks = new HashSet<>();
+            Set<Long> marks = new HashSet<>();
             for (int round = 0; round < 2; round++) {
-                AtomicReference<Object> last = new AtomicReference<>();
+                AtomicReference<Long> last = new AtomicReference<>();
                 await().atMost(Duration.ofMinutes(1))
                         .during(Duration.ofMillis(500))
-                        .until(() -> headway.mark().equals(last.getAndSet(headway.mark())));
+                        .until(() -> Objects.equals(last.getAndSet(headway.work()), headway.work()));
                 marks.add(last.get());
                 chunks.release(20);
-                await().atMost(Duration.ofMinutes(1)).until(() -> !marks.contains(headway.mark()));
+                await().atMost(Duration.ofMinutes(1)).until(() -> !marks.contains(headway.work()));
             }
             assertThat(caller.isAlive()).isTrue();
         } finally {

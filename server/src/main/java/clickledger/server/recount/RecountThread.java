@@ -17,11 +17,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs recounts one after another, and knows when they stand still, as on a disk that hangs. Callers are then refused, so that they
+ * Runs recounts one after another, and knows when they all but stand still, as on a disk that hangs or is dying. Callers are then refused, so that they
  * turn to another replica. The work is never given up, so a pause that passes loses nothing.
  */
 final class RecountThread implements AutoCloseable {
     private static final int LOOKS_A_PATIENCE = 20;
+
+    /** Less than this within the patience is no headway. It is 64 MiB hashed, 100 pages read or 100,000 rows: a moment's work. */
+    private static final long LEAST_WORK = 1000;
 
     private final Duration patience;
     private final ExecutorService worker;
@@ -34,7 +37,8 @@ final class RecountThread implements AutoCloseable {
     private volatile @Nullable Headway headway;
 
     private volatile long movedNanos;
-    private @Nullable Object lastMark;
+    private @Nullable Headway lookedAt;
+    private long workWhenMoved;
 
     RecountThread(ThreadFactory threads, int maxWaiting, Duration patience) {
         this.patience = patience;
@@ -49,7 +53,7 @@ final class RecountThread implements AutoCloseable {
             Duration stood = Duration.ofNanos(System.nanoTime() - movedNanos);
             if (stood.compareTo(patience) > 0) {
                 throw new Refusal(
-                        Refusal.Code.UNAVAILABLE, "its recount has stood still for " + stood.toSeconds() + " s");
+                        Refusal.Code.UNAVAILABLE, "its recount has all but stood still for " + stood.toSeconds() + " s");
             }
         }
     }
@@ -84,10 +88,17 @@ final class RecountThread implements AutoCloseable {
 
     private void look() {
         Headway busy = headway;
-        Object mark = busy == null ? null : busy.mark();
-        if (mark != null && !mark.equals(lastMark)) {
+        if (busy == null) {
+            return;
+        }
+        if (!busy.equals(lookedAt)) {
+            lookedAt = busy;
+            workWhenMoved = 0;
+        }
+        long work = busy.work();
+        if (work - workWhenMoved >= LEAST_WORK) {
+            workWhenMoved = work;
             movedNanos = System.nanoTime();
         }
-        lastMark = mark;
     }
 }

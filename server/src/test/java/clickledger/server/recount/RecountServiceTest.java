@@ -50,6 +50,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -262,6 +263,26 @@ class RecountServiceTest {
     }
 
     @Test
+    void soIsOneOnADiskThatGivesAFewBlocksASecond() {
+        beImpatient();
+        archive("a", 1, START_MS);
+        AtomicBoolean isDying = new AtomicBoolean(true);
+        onOpen = name -> {
+            while (isDying.get()) {
+                Hashing.of(store.directory().resolve(name));
+                LockSupport.parkNanos(100_000_000);
+            }
+        };
+        try {
+            awaitStandstill(() -> service.recount(new Recounting.Recount(SHARD, PERIOD)));
+        } finally {
+            isDying.set(false);
+        }
+
+        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> result().partitions().size() == 1);
+    }
+
+    @Test
     void aSlowRecountIsLeftToFinish() {
         archive("a", 1, START_MS);
         Path file = store.directory().resolve(store.list().getFirst());
@@ -269,7 +290,7 @@ class RecountServiceTest {
         try (RecountThread thread = new RecountThread(Thread::new, 1, Duration.ofSeconds(5))) {
             CompletableFuture<Done> done = thread.submit(() -> {
                 while (isReading.get() && !Thread.interrupted()) {
-                    Hashing.of(file);
+                    IntStream.range(0, 500).forEach(_ -> Hashing.of(file));
                     LockSupport.parkNanos(50_000_000);
                 }
                 return Done.DONE;
@@ -308,7 +329,7 @@ class RecountServiceTest {
     private static void awaitStandstill(Supplier<CompletableFuture<?>> ask) {
         await().atMost(Duration.ofMinutes(1))
                 .untilAsserted(
-                        () -> assertThatThrownBy(() -> ask.get().join()).hasMessageContaining("has stood still"));
+                        () -> assertThatThrownBy(() -> ask.get().join()).hasMessageContaining("stood still"));
     }
 
     private void beImpatient() {
