@@ -6,18 +6,18 @@
 
 **Cause.** The node answered "still running" whether or not its recount moved, and the control shard took each answer for a success.
 
-**Fix.** The node watches its own recount, and refuses requests while that has stood still for 15 s. The control shard already turns to another node after 5 s of refusals, so no
+**Fix.** The node watches its own recount, and refuses requests while that has stood still for 45 s. The control shard already turns to another node after 5 s of refusals, so no
 message changed. The work is not given up, and a false alarm only starts a second recount elsewhere.
 
 What counts as moving took two trials. The thread's CPU time looked exact, since even one slow read costs some. But while one of DuckDB's threads hangs, the calling thread spins at 100%. I then kept CPU time
 for Java's part only, and one of the two scripts still failed, since its hung disk polls. The measure is now the work itself: blocks read or written, statements ended, and DuckDB's count of processed rows. Asking for it may block with the statement, so the watcher has its own thread, and a watcher that hangs reports no movement.
 
-An independent check of this fix, made by a model, then gave one node a dying disk, with 2 s for each read. That recount moved, and would have taken days. So any movement is no longer enough: it takes a moment's work in 15 s,
+An independent check of this fix, made by a model, then gave one node a dying disk, with 2 s for each read. That recount moved, and would have taken days. So any movement is no longer enough: it takes a moment's work in 45 s,
 which is about 4 MB/s of hashing. A disk that is bad but faster than that still keeps its recount.
 
 The same kind, found by reading: a node could finish its recount and then never give its carried files. It is now left after 30 s, which doubles for each next node. And `FindingLists.holds` took
 a lock that is held while files move, on a network thread.
 
-**Cost.** A hung recount moves after about 20 s. A single statement that processes no rows for 15 s, such as a very long recursive one, gets a needless second recount.
+**Cost.** A hung recount moves after about 50 s. I began with 15 s, but a sound recount of 30 million rows, on one thread of a busy machine, showed a gap of 9.7 s. A single statement that processes no rows for 45 s, such as a very long recursive one, gets a needless second recount.
 
 **Tests.** `RecountServiceTest` (standing still, and slow but moving), `HeadwayTest`, `SealGuardsTest.aNodeThatNeverGivesItsCarriedFilesIsLeft`.

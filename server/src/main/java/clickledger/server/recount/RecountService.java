@@ -45,7 +45,10 @@ public final class RecountService implements AutoCloseable {
     private static final long ANSWER_WITHIN_MS = 2000;
     private static final long KEEP_RESULT_MS = 60_000;
     private static final long KEEP_FAILURE_MS = 5000;
-    private static final Duration STANDSTILL = Duration.ofSeconds(15);
+
+    /** A sound statement can go on for 10 s with no rows to show, and for longer on a busy machine. */
+    private static final Duration STANDSTILL = Duration.ofSeconds(45);
+
     private static final int MAX_QUEUED_TASKS = 1024;
     private static final int MAX_DEFAULT_THREADS = 8;
 

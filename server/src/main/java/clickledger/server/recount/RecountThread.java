@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class RecountThread implements AutoCloseable {
     private static final int LOOKS_A_PATIENCE = 20;
 
-    /** Less than this within the patience is no headway. It is 64 MiB hashed, 100 pages read or 100,000 rows: a moment's work. */
-    private static final long LEAST_WORK = 1000;
+    /** Less than this within the patience is no headway. It is about 200 MB hashed, 300 pages read or 300,000 rows: a moment's work. */
+    private static final long LEAST_WORK = 3000;
 
     private final Duration patience;
     private final ExecutorService worker;
@@ -53,7 +53,8 @@ final class RecountThread implements AutoCloseable {
             Duration stood = Duration.ofNanos(System.nanoTime() - movedNanos);
             if (stood.compareTo(patience) > 0) {
                 throw new Refusal(
-                        Refusal.Code.UNAVAILABLE, "its recount has all but stood still for " + stood.toSeconds() + " s");
+                        Refusal.Code.UNAVAILABLE,
+                        "its recount has all but stood still for " + stood.toSeconds() + " s");
             }
         }
     }

@@ -279,7 +279,9 @@ class RecountServiceTest {
             isDying.set(false);
         }
 
-        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> result().partitions().size() == 1);
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> result().partitions().size() == 1);
     }
 
     @Test
@@ -328,8 +330,7 @@ class RecountServiceTest {
 
     private static void awaitStandstill(Supplier<CompletableFuture<?>> ask) {
         await().atMost(Duration.ofMinutes(1))
-                .untilAsserted(
-                        () -> assertThatThrownBy(() -> ask.get().join()).hasMessageContaining("stood still"));
+                .untilAsserted(() -> assertThatThrownBy(() -> ask.get().join()).hasMessageContaining("stood still"));
     }
 
     private void beImpatient() {
