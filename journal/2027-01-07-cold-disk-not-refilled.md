@@ -30,10 +30,18 @@ that was copied in part.
 files, it would have restarted it a thousand times. It now skips those on which the start has just given up. A start also stops walking old days
 after 1,000 lost files, and leaves the rest to the census.
 
+**What the fix broke or missed**, found by the independent check of the fixes, made by a model:
+
+- With a dead cold disk, a start now copied the whole archive onto the data disk, to its last byte. Only the census had looked for room. The start, a copy and the scrubber now all leave a link
+  in place if its copy would come near `disk.reserve` (`aNodeWithoutRoomForItsColdFiles…`).
+- The probe looked at parts, which never move, so it missed any cold disk but the oldest. A part's first file now stands for it (`oldFilesThatGoWhileANodeRuns…`).
+  A statement that has moved before any checkpoint names it is still not looked at until one does. The log can make it again, and a read of it has that done.
+- The changed tests no longer bounded what a start reads. `aStartThatRepairsARecentFileLooksAtOnlyEightOldDays` does.
+
 **Cost.** A start reads 8 more days' manifests. After each start of a replica with over 64 days, `status` is not healthy for one `stat` of each
 old file (not timed at full size). Each replica makes 9 such calls a second. The report's flag `checksFiles` is of format version 2, so until an
 upgrade is finished `status` names files found absent, but not a census under way. Rot in a file of the right size is still the scrubber's to find.
 
 **Tests.** `AbsentFilesTest` (three cases), and `DiskFaultTest.oldFilesThatGoWhileANodeRuns…`. The random schedules now change cold disks, wait only for the status, and
-check `HEALTHY_IS_WHOLE`. At first that fault caught nothing in the old code, since the simulated scrubber finds a few files in milliseconds; the node now restarts with a slow one. `DiskFaultTest.aDamagedRecentFileIsRepairedWithoutALookAtTheOldOnes` asserted that an absent old file *stays* absent, which is this bug;
+check `HEALTHY_IS_WHOLE`. At first that fault caught nothing in the old code, since the simulated scrubber finds a few files in milliseconds; the node now restarts with a slow one, and the old code fails it in 3 of 800 schedules. `DiskFaultTest.aDamagedRecentFileIsRepairedWithoutALookAtTheOldOnes` asserted that an absent old file *stays* absent, which is this bug;
 its successor keeps its other assertions, and demands the file.

@@ -20,4 +20,7 @@ The replica then votes and is ready. `status` names the file and says no, and th
 **What it gives up.** "In place only with all its files" and "a lost file blocks nothing" contradict each other here. A move now ends although such a file is lacking, on the old replicas
 as on the new. If the voter that has the only copy is away for over 10 minutes and is being removed, its copy goes with its folder, or stays in its cold folder.
 
-**Tests.** `AbsentFilesTest.aNewReplicaServesWithoutAFile…` and `aNewReplicaWaitsForAVoter…`.
+**What the fix broke**, found by the independent check of the fixes, made by a model. While a shared cold disk was away, every source said "no copy". So all replicas could move to new machines,
+and the links went with the old ones. A source now says that it has a link. A replica that is no voter yet waits for that, as before the fix. One that only replaces an emptied disk goes on, since nothing is dropped for it.
+
+**Tests.** `noReplicaMovesWhileTheColdDiskIsAway`, `AbsentFilesTest.aNewReplicaServesWithoutAFile…` and `aNewReplicaWaitsForAVoter…`.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.host.NumberList;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.ShardId;
@@ -75,6 +77,56 @@ class AbsentFilesTest {
         await(() -> isHealthy(first));
 
         assertThat(replica(first).disk().isWhole()).isTrue();
+    }
+
+    @Test
+    void aStartThatRepairsARecentFileLooksAtOnlyEightOldDays() throws IOException {
+        List<String> unsampled = IntStream.range(0, 36)
+                .filter(day -> day % 5 != 0)
+                .mapToObj(COLD::get)
+                .toList();
+        first.crash();
+        unsampled.forEach(first.dataDisk()::takeTargetAway);
+        first.start();
+        first.dataDisk().replace(COLD.getLast(), new byte[3]);
+
+        await(() -> first.report().checksFiles());
+
+        assertThat(first.report().repairedFiles()).isOne();
+        assertThat(unsampled).allMatch(path -> first.dataDisk().sizeBytes(path) < 0);
+    }
+
+    @Test
+    void aNodeWithoutRoomForItsColdFilesServesAndLeavesTheReserveAlone() {
+        first.crash();
+        COLD.forEach(first.dataDisk()::takeTargetAway);
+        first.dataDisk().setFreeBytes(1200);
+        first.start();
+
+        await(first::ready);
+        scheduler.runFor(30_000);
+
+        assertThat(COLD).allMatch(path -> first.dataDisk().sizeBytes(path) < 0);
+        assertThat(isHealthy(first)).isFalse();
+        first.dataDisk().setFull(false);
+        await(() -> isHealthy(first));
+    }
+
+    @Test
+    void noReplicaMovesWhileTheColdDiskIsAway() {
+        writeTheDays(4);
+        List<Member> before = world.group(SHARD).members();
+        Node leaving = before.getFirst().node();
+        before.forEach(member -> COLD.forEach(member.node().dataDisk()::takeTargetAway));
+        BooleanSupplier hasLeft = () -> !leaving.dataDisk().exists(COLD.getFirst());
+
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(leaving.id(), Roster.Duty.DRAINED));
+        assertThat(scheduler.runUntil(hasLeft, 30_000)).isFalse();
+
+        world.nodes().forEach(node -> node.dataDisk().bringTargetsBack());
+        await(hasLeft);
+        assertThat(world.group(SHARD).members())
+                .allMatch(member -> member.disk().isWhole());
     }
 
     @Test

@@ -11,13 +11,13 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,9 +32,6 @@ final class Census {
 
         /** Work in the replica's folder, for which the run's end waits. */
         <T> CompletableFuture<T> blocking(Callable<T> work);
-
-        /** Whether the data disk is above its reserve. */
-        boolean hasRoom();
 
         /** Says whether another replica gave the file. */
         CompletableFuture<Boolean> copyAgain(FileRef file);
@@ -63,7 +60,7 @@ final class Census {
     /** The first absent file of each, so that memory grows with the days and not with their files. */
     private final Map<FileRef, String> incomplete = new LinkedHashMap<>();
 
-    private @Nullable NamedFile oldest;
+    private final Map<FileRef, FileRef> firstFiles = new HashMap<>();
     private int nextProbed;
     private long retryDueMs;
 
@@ -106,17 +103,18 @@ final class Census {
                 .whenComplete((_, _) -> retryDueMs = loop.elapsedMs() + RETRY_MS);
     }
 
-    /** A cold disk may go while the node runs. The oldest archive file is the first to move there, and the others take turns. */
+    /** A cold disk may go while the node runs. The oldest day is the first to move there, and the others take turns, evenly spread. */
     private CompletableFuture<Void> probe() {
         List<FileRef> listed = folder.listedFiles();
-        List<NamedFile> probed = new ArrayList<>();
-        for (int i = 0; i < Math.min(PROBED_FILES, listed.size()); i++) {
-            FileRef file = listed.get(Math.floorMod(nextProbed++, listed.size()));
-            probed.add(new NamedFile(file, file));
+        Deque<FileRef> chosen = new ArrayDeque<>();
+        listed.stream().filter(CheckpointPart::isPart).findFirst().ifPresent(chosen::add);
+        int stride = Math.max(1, Math.ceilDiv(listed.size(), PROBED_FILES));
+        for (int i = Math.floorMod(nextProbed++, stride); i < listed.size(); i += stride) {
+            chosen.add(listed.get(i));
         }
-        return findOldest(listed)
-                .thenCompose(found -> {
-                    found.ifPresent(probed::add);
+        List<NamedFile> probed = new ArrayList<>();
+        return Steps.drain(chosen, file -> standIn(file).thenAccept(found -> probed.add(new NamedFile(found, file))))
+                .thenCompose(_ -> {
                     List<FileRef> files = probed.stream().map(NamedFile::file).toList();
                     return loop.blocking(() -> absentAmong(files));
                 })
@@ -131,17 +129,15 @@ final class Census {
                 });
     }
 
-    private CompletableFuture<Optional<NamedFile>> findOldest(List<FileRef> listed) {
-        FileRef part =
-                listed.stream().filter(CheckpointPart::isPart).findFirst().orElse(null);
-        if (part == null || (oldest != null && oldest.listed().equals(part))) {
-            return CompletableFuture.completedFuture(Optional.ofNullable(oldest));
+    /** A part itself never moves, so its first file stands for it. */
+    private CompletableFuture<FileRef> standIn(FileRef listed) {
+        FileRef known = CheckpointPart.isPart(listed) ? firstFiles.get(listed) : listed;
+        if (known != null) {
+            return CompletableFuture.completedFuture(known);
         }
-        return needs(part).thenApply(files -> {
-            Optional<NamedFile> first =
-                    files.flatMap(named -> named.stream().findFirst()).map(file -> new NamedFile(file, part));
-            oldest = first.orElse(null);
-            return first;
+        return needs(listed).thenApply(files -> {
+            files.ifPresent(named -> firstFiles.put(listed, named.isEmpty() ? listed : named.getFirst()));
+            return firstFiles.getOrDefault(listed, listed);
         });
     }
 
@@ -193,15 +189,12 @@ final class Census {
         return absent;
     }
 
-    /** The scrubber may have been quicker. Copies land on the data disk, and stay there if the cold disk has failed. */
+    /** The scrubber may have been quicker. */
     private CompletableFuture<?> fetch(FileRef file, FileRef listed) {
         return loop.blocking(() -> !CheckpointPart.isPart(file) && folder.hasSizeOf(file))
-                .thenCompose(here -> {
-                    boolean needless = here || !isListed(listed) || subject.hasEnded();
-                    return needless || !subject.hasRoom()
-                            ? CompletableFuture.completedFuture(needless)
-                            : subject.copyAgain(file);
-                })
+                .thenCompose(here -> here || !isListed(listed) || subject.hasEnded()
+                        ? CompletableFuture.completedFuture(true)
+                        : subject.copyAgain(file))
                 .thenCompose(settled -> settled ? Steps.done() : loop.after(REST_AFTER_MISS_MS));
     }
 

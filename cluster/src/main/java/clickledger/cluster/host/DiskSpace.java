@@ -30,6 +30,11 @@ final class DiskSpace {
         return low;
     }
 
+    /** Whether it would still be well above the reserve with so much more on it. It waits for the disk. */
+    boolean canSpare(long bytes) {
+        return disk.freeBytes() - bytes >= reserveBytes + reserveBytes / 5;
+    }
+
     /** It takes a tenth more to recover, so that trimming a log doesn't flip the answer back and forth. */
     void measure() {
         freeBytes = disk.freeBytes();

@@ -36,11 +36,20 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
     /** A checkpoint, and the node that has its files. */
     record Offer(int node, StoredCheckpoint checkpoint) {}
 
-    /** @param lacking the nodes that said that they have no sound copy. Those that didn't answer may have one. */
-    record Search(boolean copied, Set<Integer> lacking) {
-        Search andLacking(int node) {
-            return new Search(
-                    copied, Stream.concat(lacking.stream(), Stream.of(node)).collect(Collectors.toSet()));
+    /**
+     * @param lacking the nodes that said that they have no sound copy. Those that didn't answer may have one.
+     * @param away whether one of them has a link to it, on a cold disk that may come back
+     */
+    record Search(boolean copied, Set<Integer> lacking, boolean away) {
+        static final Search NONE = new Search(false, Set.of(), false);
+
+        Search and(int node, Refusal.Code answer) {
+            return answer != Refusal.Code.NOT_FOUND && answer != FileSource.AWAY
+                    ? this
+                    : new Search(
+                            copied,
+                            Stream.concat(lacking.stream(), Stream.of(node)).collect(Collectors.toSet()),
+                            away || answer == FileSource.AWAY);
         }
     }
 
@@ -62,7 +71,7 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
 
     /** Tries each replica in reach, {@code preferredNode} first. */
     CompletableFuture<Search> copyFromAny(FileRef file, int preferredNode) {
-        CompletableFuture<Search> search = CompletableFuture.completedFuture(new Search(false, Set.of()));
+        CompletableFuture<Search> search = CompletableFuture.completedFuture(Search.NONE);
         for (int node : sources().stream()
                 .sorted(Comparator.comparing(source -> source != preferredNode))
                 .toList()) {
@@ -106,6 +115,11 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
                 .filter(node -> node != services.self())
                 .distinct()
                 .toList();
+    }
+
+    /** Whether this node has a place among the voters, so that no other replica goes once it serves. */
+    boolean isVoter() {
+        return votersHeardOf().anyMatch(voters -> voters.contains(services.self()));
     }
 
     /** Whether every checkpoint in reach that is at or past {@code minIndex} needs all these files, and there is one. */
@@ -188,10 +202,9 @@ record FileCopier(HostServices services, ShardId shard, FileStore store, Pacer.P
                     }
                     return cold.noteArrival(file);
                 }))
-                .thenApply(_ -> new Search(true, soFar.lacking()))
+                .thenApply(_ -> new Search(true, soFar.lacking(), soFar.away()))
                 .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal refusal
-                        ? CompletableFuture.completedFuture(
-                                refusal.code() == Refusal.Code.NOT_FOUND ? soFar.andLacking(node) : soFar)
+                        ? CompletableFuture.completedFuture(soFar.and(node, refusal.code()))
                         : CompletableFuture.failedFuture(failure));
     }
 

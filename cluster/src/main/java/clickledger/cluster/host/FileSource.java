@@ -26,6 +26,9 @@ final class FileSource {
     /** Under half of the smallest heap region, or the collector would give each chunk a region of its own. */
     static final int CHUNK_BYTES = 480 << 10;
 
+    /** The answer for a link whose target is absent. */
+    static final Refusal.Code AWAY = Refusal.Code.CONFLICT;
+
     private static final int READERS = 4;
     private static final int MAX_WAITING_READS = 256;
 
@@ -113,6 +116,9 @@ final class FileSource {
         }
         try {
             if (!keeper.folder.hasSizeOf(file)) {
+                if (keeper.folder.isAway(file)) {
+                    throw new Refusal(AWAY, file + " is on a cold disk that is away");
+                }
                 throw new Refusal(Refusal.Code.NOT_FOUND, "no copy of " + file + " here");
             }
             int length = Math.clamp(file.sizeBytes() - read.offset(), 0, read.maxBytes());

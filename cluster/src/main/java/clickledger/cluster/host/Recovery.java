@@ -2,6 +2,7 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -179,6 +180,9 @@ final class Recovery {
         /** The nodes that said of each file which this round of a copy could not get that they lack it too. */
         private final Set<Integer> lackingAll = new HashSet<>();
 
+        /** Whether it is to take the place of a replica whose link may be the only way to a file that this round lacks. */
+        private boolean wouldDropLinks;
+
         /** Its checkpoint before this attempt, and what that lists. */
         private @Nullable StoredCheckpoint own;
 
@@ -345,8 +349,11 @@ final class Recovery {
                         })
                         .thenCompose(gone -> {
                             missedAFile |= gone;
-                            return copier.copyUnlessLost(
-                                    file, () -> member.status().voterNodes());
+                            return loop.blocking(() -> folder.hasNoRoomToReplace(file, services.space()))
+                                    .thenCompose(noRoom -> noRoom
+                                            ? CompletableFuture.completedFuture(false)
+                                            : copier.copyUnlessLost(
+                                                    file, () -> member.status().voterNodes()));
                         })
                         .thenApply(fetched -> {
                             if (fetched) {
@@ -378,7 +385,7 @@ final class Recovery {
                                 && lost.size() < MAX_LOST_OLD_FILES
                                 && lostFiles().stream().noneMatch(CheckpointPart::isPart);
                         for (String name : doubted) {
-                            if (allKnown && folder.disk().exists(folder.pathOf(name))) {
+                            if (allKnown && !isCarried(name) && folder.disk().exists(folder.pathOf(name))) {
                                 store.delete(name);
                             }
                         }
@@ -440,6 +447,7 @@ final class Recovery {
                 FileCopier.Offer offer = newest.get();
                 long startMs = loop.elapsedMs();
                 copies = true;
+                wouldDropLinks = false;
                 lackingAll.clear();
                 lackingAll.addAll(copier.sources());
                 return walk(
@@ -458,6 +466,7 @@ final class Recovery {
         private CompletableFuture<Boolean> isAllToBeHad(long minIndex) {
             if (lost.isEmpty()
                     || !mustCopy
+                    || wouldDropLinks
                     || !lackingAll.containsAll(copier.sources())
                     || lost.stream()
                             .anyMatch(named -> disguised.contains(named.file().name()))) {
@@ -495,18 +504,24 @@ final class Recovery {
             return loop.blocking(() -> {
                         if (named.isAmong(ownFiles)) {
                             folder.dropForeignLink(file);
-                        } else if (ownIsBroken || folder.disk().exists(folder.pathOf(file.name()))) {
+                            return folder.hasNoRoomToReplace(file, services.space());
+                        }
+                        if (ownIsBroken || folder.disk().exists(folder.pathOf(file.name()))) {
                             folder.displace(file.name());
                         }
-                        return Done.DONE;
+                        return false;
                     })
-                    .thenCompose(_ -> copier.copyFromAny(file, node))
+                    .thenCompose(keepsLink -> keepsLink
+                            ? CompletableFuture.completedFuture(
+                                    new FileCopier.Search(false, Set.copyOf(lackingAll), false))
+                            : copier.copyFromAny(file, node))
                     .thenApply(search -> {
                         if (search.copied()) {
                             copied.put(file.name(), file);
                             disguised.remove(file.name());
                         } else {
                             lackingAll.retainAll(search.lacking());
+                            wouldDropLinks |= search.away() && !copier.isVoter();
                         }
                         return search.copied();
                     });
@@ -612,6 +627,12 @@ final class Recovery {
                 coldDiskHangs = true;
                 return true;
             }
+        }
+
+        /** No replay makes such a file again. It reads it through, and fetches another if need be. */
+        private static boolean isCarried(String name) {
+            return name.endsWith(FileStore.ARCHIVE_SUFFIX)
+                    && ArchiveNames.segmentOf(name).isEmpty();
         }
 
         private boolean isSkipped(FileRef file) {

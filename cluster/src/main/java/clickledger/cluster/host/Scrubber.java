@@ -122,11 +122,6 @@ final class Scrubber {
         }
 
         @Override
-        public boolean hasRoom() {
-            return !services.space().isLow();
-        }
-
-        @Override
         public CompletableFuture<Done> scrubLog(Pacer.Pace pace) {
             return run.member.disk().scrub(pace);
         }
@@ -140,7 +135,10 @@ final class Scrubber {
 
         private CompletableFuture<Boolean> copy(FileRef file) {
             return blocking(() -> run.folder.dropForeignLink(file))
-                    .thenCompose(_ -> run.copy(services.catchUpPace(), copier -> copier.copyFromAny(file, 0)))
+                    .thenCompose(_ -> loop.blocking(() -> run.folder.hasNoRoomToReplace(file, services.space())))
+                    .thenCompose(noRoom -> noRoom
+                            ? CompletableFuture.completedFuture(FileCopier.Search.NONE)
+                            : run.copy(services.catchUpPace(), copier -> copier.copyFromAny(file, 0)))
                     .thenApply(search -> {
                         run.files.forget(file.name());
                         if (search.copied()) {

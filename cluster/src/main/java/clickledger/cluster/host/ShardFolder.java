@@ -246,6 +246,16 @@ final class ShardFolder {
         return readableBytes(pathOf(file.name())) < 0;
     }
 
+    /** Whether it is a link whose target is absent, which may well come back. */
+    boolean isAway(FileRef file) throws IOException {
+        return lacks(file) && disk.exists(pathOf(file.name()));
+    }
+
+    /** A copy of a cold file lands on the data disk, and stays there if the cold disk has failed. There is no room for them all. */
+    boolean hasNoRoomToReplace(FileRef file, DiskSpace space) throws IOException {
+        return !space.canSpare(file.sizeBytes()) && isAway(file);
+    }
+
     /**
      * Removes an unvouched link to other bytes, which may be a sound file of another cluster that passes every check of a
      * reader. One whose target is absent or unreadable stays: it may be the only way to the only copy.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.host.TestCluster.Node;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.FileStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -184,9 +185,24 @@ class DiskFaultTest {
                     cluster.nodes.stream().allMatch(each -> Files.exists(each.shardFile("files/part-19.part"))));
 
             Files.delete(node.shardFile("files/numbers-3"));
-            Files.delete(node.shardFile("files/numbers-1"));
 
             await().until(() -> Files.exists(node.shardFile("files/numbers-3")));
+        }
+    }
+
+    @Test
+    void aSuspectedCarriedFileThatNoCheckpointNamesYetIsNotDeleted() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 1, 1)) {
+            Node node = cluster.node(1);
+            cluster.add(1, 0);
+            String name = ArchiveNames.ofCarried("attempts", TestCluster.SHARD, 20_000, "0".repeat(64));
+            Path carried = Files.write(node.shardFile("files/" + name), new byte[] {1});
+
+            node.host.reportDamage(TestCluster.SHARD, name);
+            await().until(() -> node.host.hostReport().replicaFailures() > 0);
+            cluster.add(1, 0);
+
+            assertThat(carried).exists();
         }
     }
 

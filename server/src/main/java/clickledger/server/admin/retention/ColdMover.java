@@ -11,6 +11,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.disk.ColdCalls;
 import clickledger.storage.disk.ColdFolder;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -46,11 +47,11 @@ final class ColdMover {
     /** A ledger has only a few files a day, so each start looks at them once. */
     private final Map<ShardId, Set<FileRef>> seenLedgerFiles = new HashMap<>();
 
-    /** The shards of which it has seen, since the node's start, whether their files lie in an earlier cold folder. */
-    private final Set<ShardId> compared = new HashSet<>();
-
     /** Where it has gone on past a link whose target was away. The stored position stays, so that the next start comes back. */
     private final Map<ShardId, Position> pastAbsentFile = new HashMap<>();
+
+    /** A click shard's oldest file, and a ledger's old ones. */
+    private final Map<ShardId, List<FileRef>> firstToMove = new HashMap<>();
 
     private boolean metAbsentFile;
 
@@ -88,10 +89,9 @@ final class ColdMover {
     private int moveArchive(ColdProgress progress, int throughPeriod) throws IOException {
         ShardId shard = progress.shard();
         Position position = positionOf(progress);
-        if (!compared.contains(shard) && beginsElsewhere(shard, position)) {
+        if (!firstToMove.containsKey(shard) && beginsElsewhere(shard, throughPeriod)) {
             position = restart(progress);
         }
-        compared.add(shard);
         position = pastAbsentFile.getOrDefault(shard, position);
         int moved = 0;
         for (String name : progress.arrivals()) {
@@ -123,11 +123,14 @@ final class ColdMover {
     }
 
     /** Files move in order, so the oldest shows whether {@code cold.dir} has changed. */
-    private boolean beginsElsewhere(ShardId shard, Position position) throws IOException {
-        for (int period = firstPeriod; period < position.nextPeriod(); period++) {
+    private boolean beginsElsewhere(ShardId shard, int throughPeriod) throws IOException {
+        for (int period = firstPeriod; period <= throughPeriod; period++) {
             List<FileRef> files = filesOfDay(shard, ArchiveNames.ofDay(period));
             if (!files.isEmpty()) {
-                return ColdFolder.isElsewhere(host.file(shard, files.getFirst().name()), coldDirOf(shard));
+                boolean elsewhere =
+                        ColdFolder.isElsewhere(host.file(shard, files.getFirst().name()), coldDirOf(shard));
+                firstToMove.put(shard, List.of(files.getFirst()));
+                return elsewhere;
             }
         }
         return false;
@@ -152,6 +155,7 @@ final class ColdMover {
         }
         Object found = host.handle(shard, new ListSealedFiles(throughPeriod)).get(TIMEOUT_MS, TimeUnit.MILLISECONDS);
         List<FileRef> old = ((ListSealedFiles.Found) found).files();
+        firstToMove.put(shard, old);
         int moved =
                 move(shard, old.stream().filter(file -> !seen.contains(file)).toList());
         seenLedgerFiles.put(shard, new HashSet<>(old));
@@ -195,6 +199,7 @@ final class ColdMover {
         if (due.isEmpty()) {
             return 0;
         }
+        requireColdDisk();
         int moved = 0;
         try (ColdFolder cold = new ColdFolder(coldDirOf(shard), dataDir)) {
             for (FileRef file : due) {
@@ -210,6 +215,25 @@ final class ColdMover {
             }
         }
         return moved;
+    }
+
+    /**
+     * A file that moved into a bare mount point would be hidden once the disk is back. A new, empty disk looks the same, but there
+     * the other replicas soon replace the links.
+     */
+    private void requireColdDisk() throws IOException {
+        if (ColdCalls.call(() -> Files.isDirectory(coldDir))) {
+            return;
+        }
+        for (Map.Entry<ShardId, List<FileRef>> shard : firstToMove.entrySet()) {
+            for (FileRef file : shard.getValue()) {
+                Path link = host.file(shard.getKey(), file.name());
+                if (Files.isSymbolicLink(link) && Files.notExists(link)) {
+                    throw new IOException("that folder is missing, and " + link
+                            + " leads nowhere. Mount the cold disk, or create the folder if the disk is new");
+                }
+            }
+        }
     }
 
     private Path coldDirOf(ShardId shard) {

@@ -1,6 +1,7 @@
 package clickledger.server.admin.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
@@ -152,6 +153,20 @@ class ColdMoverTest {
 
         Files.move(data.resolve("away"), target);
         assertThat(startedWith("new").move(CLICKS, 2)).isOne();
+    }
+
+    @Test
+    void nothingMovesIntoABareMountPoint() throws Exception {
+        writeDay(0);
+        started().move(CLICKS, 0);
+        writeDay(1);
+        Files.move(data.resolve("cold"), data.resolve("unmounted"));
+        ColdMover mover = started();
+
+        assertThatIOException().isThrownBy(() -> mover.move(CLICKS, 1)).withMessageContaining("Mount the cold disk");
+
+        Files.move(data.resolve("unmounted"), data.resolve("cold"));
+        assertThat(mover.move(CLICKS, 1)).isOne();
     }
 
     /** A host has no report of a replica that has moved to it, until that serves. */
