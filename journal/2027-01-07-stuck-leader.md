@@ -15,6 +15,18 @@
 
 Both are counted in checks and not in time, so a pause of the process is no stall. A lead moves only to a replica without such a sign in the last 10 s, so a cluster that is slow all over keeps its leaders.
 
+**At saturation.** Three nodes with 2 cores each were offered 2 million attempts a second for 90 s, and confirmed a sixth to a third of it. Other work shared those cores, so the runs can't be compared closely.
+
+| code | the machine's load | changes of leader | by the new rules |
+|---|---|---|---|
+| 62b83da | about 70 | 18 | |
+| c8420c1 | about 50 | 25, with one gap of 7 s | 0 |
+| an hour later | about 20 | 6, all within 12 s | 0 |
+
+No connection was replaced and no follower was called behind. The changes logged no reason, so they were elections after late heartbeats, and the evening-out that follows. No run had the cores to itself.
+
+**New schedules.** On c872be7, after the last change of these fixes, seeds from 2,000,000: 15,000 of consensus, 5,000 past the promise, 2,500 of membership and 1,200 of the whole system. None failed.
+
 **What remains.** Reads that are slow for one file only, and are made off the loop, fail only the requests that need them, and move no lead. Nor does a device that serves
 the label's block from its own cache while other reads are slow.
 
