@@ -45,3 +45,5 @@ upgrade is finished `status` names files found absent, but not a census under wa
 **Tests.** `AbsentFilesTest` (three cases), and `DiskFaultTest.oldFilesThatGoWhileANodeRuns…`. The random schedules now change cold disks, wait only for the status, and
 check `HEALTHY_IS_WHOLE`. At first that fault caught nothing in the old code, since the simulated scrubber finds a few files in milliseconds; the node now restarts with a slow one, and the old code fails it in 3 of 800 schedules. `DiskFaultTest.aDamagedRecentFileIsRepairedWithoutALookAtTheOldOnes` asserted that an absent old file *stays* absent, which is this bug;
 its successor keeps its other assertions, and demands the file.
+
+After the last change to recovery, the usual 1,000 whole-system schedules and 1,000 new ones (seeds from 7,002,000) passed. 2,000 more had passed before that change.

@@ -121,7 +121,7 @@ class AbsentFilesTest {
         BooleanSupplier hasLeft = () -> !leaving.dataDisk().exists(COLD.getFirst());
 
         inspector.ask(ShardId.CONTROL, new RosterChange.Assign(leaving.id(), Roster.Duty.DRAINED));
-        assertThat(scheduler.runUntil(hasLeft, 30_000)).isFalse();
+        assertThat(scheduler.runUntil(hasLeft, 120_000)).isFalse();
 
         world.nodes().forEach(node -> node.dataDisk().bringTargetsBack());
         await(hasLeft);
