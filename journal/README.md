@@ -126,3 +126,4 @@ One page for each bug: who found it, how it showed, its cause, the fix or what w
 - [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set (part of K70)](2027-01-07-which-token.md)
 - [`writeTimeout` didn't bound a write that waited for a connection (K49)](2027-01-07-write-timeout.md)
 - [A wrong value that is copied before it is compared (open)](2027-01-07-wrong-state-that-spreads.md)
+- [A later header was taken for data](2027-01-07-later-header-taken-for-data.md)

@@ -107,7 +107,7 @@ class FolderOwnerTest {
                                 "--config",
                                 second.node(1).configDir())
                         .err())
-                .contains("has been used by a node");
+                .contains("too late to restore it");
     }
 
     private static LocalCluster create(Path directory) throws IOException {

@@ -154,11 +154,16 @@ final class CsvRows implements RowSource {
             String field = fields.named(values.get(i));
             return field != null && header.columns().getOrDefault(field, i) != i;
         });
+        long named = values.stream().filter(name -> fields.named(name) != null).count();
+        // Another column's name may look like data, and the rows below must not be read by the old order.
+        if (movesAField && named > 2) {
+            return true;
+        }
         if (!(speltAsBefore || movesAField || PLAIN_NAME.matcher(values.get(at)).matches())
                 || read.stream().anyMatch(DATA.asMatchPredicate())) {
             return false;
         }
-        return values.stream().filter(name -> fields.named(name) != null).count() > 1
+        return named > 1
                 || (at == header.clickIdColumn()
                         && (values.size() == 1 || speltAsBefore)
                         && read.stream().noneMatch(CsvRows::isEmpty));

@@ -245,6 +245,17 @@ class FileReadingTest {
     }
 
     @Test
+    void aLaterHeaderMayHaveANameThatStartsWithADigit() throws IOException {
+        String rows = """
+                click_id,advertiser_id,ad_id,event_time,cost_micros,source
+                click_id,ad_id,advertiser_id,event_time,cost_micros,3rd_party_source
+                a,4211,17,1799150403000,250000,pub-88
+                """;
+        assertThat(run("import", rows, UTF_8)).isZero();
+        assertThat(out.toString()).containsPattern("\"advertiser_id\":\"?17\\b");
+    }
+
+    @Test
     void onlyAListingsOwnJsonMayHaveAnyId() throws IOException {
         String logged = CLICK.replace("c1", "undefined").replace("}", ",\"received_at\":\"2027-01-05T12:00:04Z\"}");
         assertThat(run("import", logged, UTF_8)).isEqualTo(1);
