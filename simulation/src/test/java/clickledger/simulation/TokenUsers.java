@@ -115,6 +115,7 @@ final class TokenUsers {
         }
         TokenCache cache = new TokenCache(
                 shards,
+                List::of,
                 new TokenCache.Config(machine.config(), Secrets.sha256(ADMIN_SECRET), false),
                 new OnNodeLoop(machine));
         transport.serve(TokenCache.Refresh.class, (_, _) -> cache.refresh());

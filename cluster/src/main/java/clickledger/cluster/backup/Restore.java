@@ -13,16 +13,20 @@ import clickledger.core.backup.GapKeeper;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.control.ControlSnapshot;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import clickledger.core.io.MemoryFileStore;
 import clickledger.core.migration.Migration;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.core.tokens.Token;
 import clickledger.raft.MemberId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot on its way into a new cluster. */
@@ -68,16 +72,34 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
 
     /** Those of them that the folder's newest snapshot shows to have been revoked since. */
     public List<String> revivedTokens() throws IOException {
-        Set<String> revoked =
-                Set.copyOf(tokenNames(folder.read(folder.newestSound().orElse(name)), true));
+        Set<String> revoked;
+        try {
+            revoked = Set.copyOf(tokenNames(folder.read(folder.newestSound().orElse(name)), true));
+        } catch (DamagedFileException _) {
+            // That may be why an older snapshot was chosen.
+            return List.of();
+        }
         return workingTokens().stream().filter(revoked::contains).toList();
     }
 
-    private static List<String> tokenNames(Snapshot snapshot, boolean revoked) {
-        return ControlSnapshot.tokens(snapshot.of(ShardId.CONTROL)).stream()
-                .filter(token -> (token.revoked() != null) == revoked)
-                .map(Token::name)
+    private List<String> tokenNames(Snapshot of, boolean revoked) {
+        Map<String, Boolean> isRevoked = new TreeMap<>();
+        ControlSnapshot.tokenChanges(of.of(ShardId.CONTROL), this::fetchOfControl)
+                .forEach(token -> isRevoked.put(token.name(), token.revoked() != null));
+        return isRevoked.entrySet().stream()
+                .filter(token -> token.getValue() == revoked)
+                .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private FileStore fetchOfControl(FileRef file) {
+        FileStore store = new MemoryFileStore();
+        try {
+            folder.files(ShardId.CONTROL).restore(file, store);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return store;
     }
 
     public ClusterDefinition define(ClusterDefinition fresh) throws IOException {

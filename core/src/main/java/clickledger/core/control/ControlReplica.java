@@ -71,7 +71,7 @@ public final class ControlReplica implements Replica {
                 add(GapKeeper.NAME, saved, (control, state) -> new GapKeeper(control, state, clock::nowMsOrRefuse));
         add(PERIODS, saved, (control, state) -> new Periods(control, state, clock, gap));
         add(RULES, saved, (control, state) -> new RuleTable(control, state, clock, heapBytes));
-        add(TOKENS, saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse));
+        add(TOKENS, saved, (control, state) -> new TokenTable(control, state, clock::nowMsOrRefuse, heapBytes));
         new TreeMap<>(more).forEach((name, factory) -> add(name, saved, factory));
         saved.keySet().forEach(this::concern);
     }

@@ -1,22 +1,26 @@
 package clickledger.core.control;
 
 import clickledger.core.fraud.RuleRewind;
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenTable;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The control shard's part of a backup, made from one checkpoint before the other shards' and one after. */
 public final class ControlSnapshot {
     private ControlSnapshot() {}
 
-    public static List<Token> tokens(Checkpoint checkpoint) {
-        return TokenTable.tokensIn(
-                Objects.requireNonNull(ControlReplica.load(checkpoint).get(ControlReplica.TOKENS)));
+    /** In order. {@code holding} gives a store that has one of the checkpoint's files. */
+    public static Stream<Token> tokenChanges(Checkpoint checkpoint, Function<FileRef, FileStore> holding) {
+        return TokenTable.changesIn(
+                Objects.requireNonNull(ControlReplica.load(checkpoint).get(ControlReplica.TOKENS)), holding);
     }
 
     /** Empty if a period was sealed in between, since the ledger's checkpoints may not have closed it. */

@@ -1,5 +1,7 @@
 package clickledger.core.tokens;
 
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
@@ -14,8 +16,11 @@ import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.core.tokens.TokenRequests.Revoke;
 import clickledger.core.tokens.TokenRequests.Tokens;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -25,56 +30,109 @@ import org.jspecify.annotations.Nullable;
 
 /** The control shard's tokens. Its state is the list of their changes, and its version that list's length. */
 public final class TokenTable implements Concern {
-    /** Revoked ones count too. The whole table is in each checkpoint and in each node's memory. */
-    static final int MAX_TOKENS = 100_000;
+    /** What fits any heap. Revoked tokens count too, and the whole table is in each node's memory. */
+    private static final int LEAST_LIMIT = 100_000;
+
+    /** A token takes about an eighth of this. */
+    private static final int HEAP_BYTES_PER_TOKEN = 4 << 10;
 
     private static final int CHANGES_PER_PAGE = 5_000;
 
     private final ControlContext control;
     private final LongSupplier nowMs;
+    private final long limit;
     private final List<Token> changes = new ArrayList<>();
     private final NavigableMap<String, Token> byName = new TreeMap<>();
+    private final Set<String> workingOperators = new HashSet<>();
+
+    /** They hold the first of the changes. */
+    private List<FileRef> volumes = List.of();
+
+    /** Whether an entry has shown that every node can read volumes, and there was enough for one. */
+    private boolean mayFile;
 
     sealed interface Entry {}
 
-    /** @param mayPassLimit if it is an operator's, and there would otherwise be too few to revoke one */
+    /** @param limit of tokens, by the leader's heap; 0 in format version 1, whose limit is fixed and knows no exception */
     @Format("tokens.log.created")
-    record Created(Token token, @Since(2) boolean mayPassLimit) implements Entry {}
+    record Created(Token token, @Since(2) long limit) implements Entry {}
 
     /** @param adminSha256 null in entries from before the last operator token was protected */
     @Format("tokens.log.revoked")
     record Revoked(
             String name, Token.Act act, @Since(1) @Nullable String adminSha256) implements Entry {}
 
+    /** @param changes those that follow the volumes, which are null if there are none */
     @Format("tokens.checkpoint")
-    private record Saved(List<Token> changes) {}
+    private record State(@Since(2) @Nullable List<FileRef> volumes, List<Token> changes) {}
 
-    public TokenTable(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs) {
+    public TokenTable(ControlContext control, byte @Nullable [] saved, LongSupplier nowMs, long heapBytes) {
         this.control = control;
         this.nowMs = nowMs;
+        limit = Math.max(LEAST_LIMIT, heapBytes / HEAP_BYTES_PER_TOKEN);
         if (saved != null) {
-            Wire.decode(saved, Saved.class).changes().forEach(this::put);
+            State state = Wire.decode(saved, State.class);
+            volumes = Objects.requireNonNullElse(state.volumes(), List.of());
+            mayFile = !volumes.isEmpty();
+            changesIn(state, _ -> control.replica().files()).forEach(this::put);
         }
     }
 
-    /** The tokens of a saved state, by name. */
-    public static List<Token> tokensIn(byte[] saved) {
-        NavigableMap<String, Token> latest = new TreeMap<>();
-        Wire.decode(saved, Saved.class).changes().forEach(token -> latest.put(token.name(), token));
-        return List.copyOf(latest.values());
+    /** The changes of a saved state, in order. {@code holding} gives a store that has one of its files. */
+    public static Stream<Token> changesIn(byte[] saved, Function<FileRef, FileStore> holding) {
+        return changesIn(Wire.decode(saved, State.class), holding);
+    }
+
+    private static Stream<Token> changesIn(State state, Function<FileRef, FileStore> holding) {
+        Stream<Token> filed = Stream.ofNullable(state.volumes())
+                .flatMap(List::stream)
+                .flatMap(volume -> TokenVolumes.read(holding.apply(volume), volume).stream());
+        return Stream.concat(filed, state.changes().stream());
     }
 
     @Override
     public Object apply(Object entry) {
         return switch ((Entry) entry) {
-            case Created(Token token, boolean mayPassLimit) -> create(token, mayPassLimit);
+            case Created created -> create(created);
             case Revoked revoked -> revoke(revoked);
         };
     }
 
     @Override
     public byte[] state() {
-        return Wire.encode(new Saved(changes));
+        return encode(volumes, unfiled());
+    }
+
+    /** The result follows from the entries alone, however often this was called before. */
+    @Override
+    public CompletableFuture<Saved> save() {
+        List<Token> unfiled = unfiled();
+        List<FileRef> before = volumes;
+        if (!mayFile || unfiled.size() < TokenVolumes.CHANGES) {
+            return CompletableFuture.completedFuture(new Saved(state(), before));
+        }
+        return control.replica().loop().background(() -> file(before, unfiled)).thenApply(saved -> {
+            volumes = saved.files();
+            return saved;
+        });
+    }
+
+    private Saved file(List<FileRef> before, List<Token> unfiled) {
+        List<FileRef> all = new ArrayList<>(before);
+        int from = 0;
+        for (; from + TokenVolumes.CHANGES <= unfiled.size(); from += TokenVolumes.CHANGES) {
+            all.add(TokenVolumes.write(
+                    control.replica().files(), all.size(), unfiled.subList(from, from + TokenVolumes.CHANGES)));
+        }
+        return new Saved(encode(all, unfiled.subList(from, unfiled.size())), List.copyOf(all));
+    }
+
+    private List<Token> unfiled() {
+        return List.copyOf(changes.subList(volumes.size() * TokenVolumes.CHANGES, changes.size()));
+    }
+
+    private static byte[] encode(List<FileRef> volumes, List<Token> unfiled) {
+        return Wire.encode(new State(volumes.isEmpty() ? null : volumes, unfiled));
     }
 
     @Override
@@ -106,7 +164,7 @@ public final class TokenTable implements Concern {
         requireUnrevoked(request.by());
         return new Created(
                 new Token(request.name(), request.role(), request.advertiserId(), request.sha256(), act, null),
-                request.role() == Role.OPERATOR && control.replica().formatVersion() >= 2);
+                control.replica().formatVersion() >= 2 ? limit : 0);
     }
 
     /** The node that asks may have missed the revocation. One of {@code admin} may be that of a restored cluster's old token. */
@@ -131,17 +189,11 @@ public final class TokenTable implements Concern {
 
     private boolean isLastOperator(String name, String adminSha256) {
         return Stream.concat(
-                        operators(),
+                        workingOperators.stream(),
                         Stream.of(admin(adminSha256))
                                 .filter(admin -> admin.revoked() == null)
                                 .map(Token::name))
                 .allMatch(name::equals);
-    }
-
-    private Stream<String> operators() {
-        return byName.values().stream()
-                .filter(token -> token.role() == Role.OPERATOR && token.revoked() == null)
-                .map(Token::name);
     }
 
     private static Refusal lastOperator(String name) {
@@ -156,16 +208,26 @@ public final class TokenTable implements Concern {
                 : new Token(Token.ADMIN, Role.OPERATOR, null, sha256, created, null);
     }
 
-    private Object create(Token token, boolean mayPassLimit) {
+    private Object create(Created entry) {
+        Token token = entry.token();
+        mayFile |= entry.limit() > 0 && changes.size() >= TokenVolumes.CHANGES;
         Token known = byName.get(token.name());
         if (known != null) {
             return known.sha256().equals(token.sha256())
                     ? known
                     : new Refusal(Refusal.Code.CONFLICT, "there is or was a token named " + token.name());
         }
-        return byName.size() < MAX_TOKENS || (mayPassLimit && operators().count() < 2)
+        long most = Math.max(LEAST_LIMIT, entry.limit());
+        // The last operator token can't be revoked until there is another.
+        boolean isNeededToRevoke = entry.limit() > 0 && token.role() == Role.OPERATOR && workingOperators.size() < 2;
+        return byName.size() < most || isNeededToRevoke
                 ? put(token)
-                : new Refusal(Refusal.Code.CONFLICT, "a cluster holds at most " + MAX_TOKENS + " tokens");
+                : new Refusal(
+                        Refusal.Code.CONFLICT,
+                        "this cluster holds at most " + most + " tokens, revoked ones included; for more, "
+                                + (entry.limit() > 0
+                                        ? "raise memory.heap on every node to 4 KiB a token"
+                                        : "finish the upgrade"));
     }
 
     private Object revoke(Revoked entry) {
@@ -184,6 +246,11 @@ public final class TokenTable implements Concern {
     private Token put(Token token) {
         changes.add(token);
         byName.put(token.name(), token);
+        if (token.role() == Role.OPERATOR && token.revoked() == null) {
+            workingOperators.add(token.name());
+        } else {
+            workingOperators.remove(token.name());
+        }
         return token;
     }
 

@@ -12,7 +12,7 @@ public interface Authenticator {
     @Nullable
     Caller identify(String token);
 
-    /** The same, but it also takes the admin token on a node that has yet to learn whether that was revoked. */
+    /** The same, but a node that can't tell whether a token was revoked takes {@code admin} and those that it knew. */
     default @Nullable Caller identifyToDiagnose(String token) {
         return identify(token);
     }

@@ -52,7 +52,7 @@ public final class HttpApi implements AutoCloseable {
             TokenCache.Config tokenConfig,
             List<Route> moreRoutes)
             throws IOException {
-        tokens = new TokenCache(node.shards(), tokenConfig);
+        tokens = new TokenCache(node.shards(), node.nodes(), tokenConfig);
         routes = routeTable(node, tokens, moreRoutes);
         HttpMetrics metrics = new HttpMetrics(node.metrics());
         long beatMs = Gateway.beatMs(node.spec());

@@ -31,8 +31,8 @@ public record NextRelease(Path classes) {
         javac.add(edit(
                 folder,
                 "tokens/TokenTable",
-                "(record Saved\\()(.* changes\\)) \\{\\}",
-                "$1" + added + ", $2 { Saved($2 { this(true, changes); } }"));
+                "(record State\\()(.* changes\\)) \\{\\}",
+                "$1" + added + ", $2 { State(List<FileRef> v, List<Token> c) { this(true, v, c); } }"));
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)))
                 .as("javac's exit code")
                 .isZero();

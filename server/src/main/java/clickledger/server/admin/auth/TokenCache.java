@@ -2,6 +2,9 @@ package clickledger.server.admin.auth;
 
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.net.Peers.State;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -25,10 +28,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,17 +52,22 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     private static final long TIMEOUT_MS = 1_500;
     private static final long FRESH_MS = 10_000;
 
+    /** Long enough to start dead nodes again. Senders repeat what is refused for a day. */
+    private static final long CUT_OFF_LIMIT_MS = 3_600_000;
+
     private final Shards shards;
     private final Config config;
     private final ByteBuffer adminHash;
     private final Map<ByteBuffer, Caller> callers = new ConcurrentHashMap<>();
     private final Map<ByteBuffer, String> revokedNames = new ConcurrentHashMap<>();
     private final Worker worker;
+    private final Supplier<List<NodeView>> nodes;
     private final boolean neverSeen;
     private final AtomicInteger replicaTurn = new AtomicInteger();
     private volatile long version;
     private volatile long confirmedMs;
     private volatile boolean loaded;
+    private volatile long inTouchMs;
     private volatile Admin admin;
 
     /** What the disk says. Used by the worker alone. */
@@ -86,12 +97,14 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     @Format("tokens.refresh")
     public record Refresh() implements Request<Done> {}
 
-    public TokenCache(Shards shards, Config config) throws IOException {
-        this(shards, config, new TokenThread());
+    public TokenCache(Shards shards, Supplier<List<NodeView>> nodes, Config config) throws IOException {
+        this(shards, nodes, config, new TokenThread());
     }
 
-    public TokenCache(Shards shards, Config config, Worker worker) throws IOException {
+    public TokenCache(Shards shards, Supplier<List<NodeView>> nodes, Config config, Worker worker) throws IOException {
         this.worker = worker;
+        this.nodes = nodes;
+        inTouchMs = worker.elapsedMs();
         confirmedMs = worker.elapsedMs() - FRESH_MS;
         this.shards = shards;
         this.config = config;
@@ -104,6 +117,9 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     /** Starts to follow the control shard. */
     public void poll() {
+        if (hearsMostOfControl()) {
+            inTouchMs = worker.elapsedMs();
+        }
         Futures.whenDone(
                 refresh().thenCompose(_ -> passOnAdminRevocation()).exceptionallyCompose(_ -> refreshFromAnyReplica()),
                 (_, failure) -> {
@@ -125,6 +141,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                                 return refresh();
                             }
                             confirmedMs = startMs;
+                            inTouchMs = worker.elapsedMs();
                             return CompletableFuture.completedFuture(Done.DONE);
                         },
                         worker);
@@ -135,9 +152,18 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         return loaded;
     }
 
-    /** Only hashes are compared, so the time taken tells nothing about a secret. */
     @Override
     public @Nullable Caller identify(String token) {
+        Caller caller = lookUp(token);
+        if (caller != null && worker.elapsedMs() - inTouchMs >= CUT_OFF_LIMIT_MS) {
+            throw Problem.unavailable(
+                    "this node has been cut off from the control shard for an hour, and can't tell whether the token was revoked");
+        }
+        return caller;
+    }
+
+    /** Only hashes are compared, so the time taken tells nothing about a secret. */
+    private @Nullable Caller lookUp(String token) {
         ByteBuffer hash = ByteBuffer.wrap(Secrets.sha256(token));
         if (hash.equals(adminHash)) {
             return switch (config.adminRevoked() ? Admin.REVOKED : admin) {
@@ -162,7 +188,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     @Override
     public @Nullable Caller identifyToDiagnose(String token) {
         boolean inDoubt = neverSeen && admin == Admin.UNKNOWN && !config.adminRevoked();
-        return inDoubt && adminHash.equals(ByteBuffer.wrap(Secrets.sha256(token))) ? ADMIN_CALLER : identify(token);
+        return inDoubt && adminHash.equals(ByteBuffer.wrap(Secrets.sha256(token))) ? ADMIN_CALLER : lookUp(token);
     }
 
     @Override
@@ -184,6 +210,18 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         return Problem.unavailable("this node doesn't know the token, and can't reach the control shard to ask");
     }
 
+    /** Then no revocation can be committed behind this node's back, whether or not they have a leader. */
+    private boolean hearsMostOfControl() {
+        List<NodeView> heard =
+                nodes.get().stream().filter(view -> view.state() != State.DOWN).toList();
+        Set<Integer> ids = heard.stream().map(view -> view.member().id()).collect(Collectors.toSet());
+        return heard.stream()
+                .flatMap(view -> view.replicas().stream())
+                .filter(replica -> replica.shard().equals(ShardId.CONTROL))
+                .map(ReplicaReport::voters)
+                .anyMatch(voters -> 2 * voters.stream().filter(ids::contains).count() > voters.size());
+    }
+
     private CompletableFuture<Done> passOnAdminRevocation() {
         return config.adminRevoked() && admin != Admin.REVOKED
                 ? shards.callLeader(
@@ -196,11 +234,11 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     /** Lets a node that starts while the control shard has no leader serve the shards that have one. */
     private CompletableFuture<Done> refreshFromAnyReplica() {
-        List<Integer> nodes = shards.servingNodes(ShardId.CONTROL);
-        if (nodes.isEmpty()) {
+        List<Integer> serving = shards.servingNodes(ShardId.CONTROL);
+        if (serving.isEmpty()) {
             return CompletableFuture.completedFuture(Done.DONE);
         }
-        int node = nodes.get(Math.floorMod(replicaTurn.getAndIncrement(), nodes.size()));
+        int node = serving.get(Math.floorMod(replicaTurn.getAndIncrement(), serving.size()));
         return shards.callReplica(node, ShardId.CONTROL, new ReadChanges(version, false), TIMEOUT_MS)
                 .thenApplyAsync(
                         changes -> {

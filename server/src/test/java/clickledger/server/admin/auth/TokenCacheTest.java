@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
 import clickledger.core.tokens.TokenRequests;
@@ -22,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,7 +51,73 @@ class TokenCacheTest {
 
     private TokenCache open(boolean adminRevoked) throws IOException {
         return new TokenCache(
-                shards, new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), adminRevoked));
+                shards, List::of, new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), adminRevoked));
+    }
+
+    /** A worker whose time passes only when the test says so. The test polls. */
+    private static final class Clocked implements TokenCache.Worker {
+        long nowMs;
+
+        @Override
+        public void execute(Runnable task) {
+            task.run();
+        }
+
+        @Override
+        public void schedule(long delayMs, Runnable task) {}
+
+        @Override
+        public long elapsedMs() {
+            return nowMs;
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    /** Learns of a token, loses the control shard's leader, and polls for an hour while it hears these of its three nodes. */
+    private void passAnHourHearing(int... nodes) throws IOException {
+        cache.close();
+        Clocked worker = new Clocked();
+        ReplicaReport control = new ReplicaReport(ShardId.CONTROL, false, false, 1, 1, List.of(1, 2, 3));
+        List<NodeView> views = IntStream.of(nodes)
+                .mapToObj(id -> new NodeView(new Member(id, "", "", ""), Peers.State.CATCHING_UP, List.of(control)))
+                .toList();
+        cache = new TokenCache(
+                shards,
+                () -> views,
+                new TokenCache.Config(configDir, Secrets.sha256(FakeCluster.ADMIN), false),
+                worker);
+        leaderHas(token(null));
+        cache.refresh().join();
+        shards.on(ReadChanges.class, (_, _) -> {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "no answer");
+        });
+        for (int minute = 0; minute < 60; minute++) {
+            assertThat(cache.identify(SECRET)).isNotNull();
+            worker.nowMs += 60_000;
+            cache.poll();
+        }
+    }
+
+    @Test
+    void aNodeThatIsCutOffForAnHourHonoursTokensOnlyToSayWhy() throws IOException {
+        passAnHourHearing(1);
+
+        assertCannotTell(SECRET);
+        assertCannotTell(FakeCluster.ADMIN);
+        assertThat(cache.identifyToDiagnose(FakeCluster.ADMIN)).isNotNull();
+
+        leaderHas(token(null));
+        cache.refresh().join();
+        assertThat(cache.identify(SECRET)).isNotNull();
+    }
+
+    @Test
+    void aControlShardWithoutALeaderStopsNoTokenWhileItsNodesAreHeard() throws IOException {
+        passAnHourHearing(1, 2);
+
+        assertThat(cache.identify(SECRET)).isNotNull();
     }
 
     private void leaderHas(Token... changes) {

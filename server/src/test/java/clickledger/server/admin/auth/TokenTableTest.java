@@ -2,17 +2,23 @@ package clickledger.server.admin.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import clickledger.core.control.ControlReplica;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Replica;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
+import clickledger.core.tokens.TokenRequests.Changes;
 import clickledger.core.tokens.TokenRequests.Create;
+import clickledger.core.tokens.TokenRequests.ListTokens;
 import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.core.tokens.TokenRequests.Revoke;
 import clickledger.server.http.FakeCluster;
-import clickledger.testkit.KnownIssue;
 import clickledger.testkit.LoneControl;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -23,8 +29,18 @@ class TokenTableTest {
 
     private CompletableFuture<Done> leading = CompletableFuture.completedFuture(Done.DONE);
     private CompletableFuture<Done> committed = CompletableFuture.completedFuture(Done.DONE);
+    private long heapBytes = 256 << 20;
+    private int formatVersion = FormatVersion.newest();
 
-    private final LoneControl control = new LoneControl(FakeCluster.SPEC) {
+    private final Replica.Factory factory =
+            (context, checkpoint) -> ControlReplica.factory(Map.of(), heapBytes).open(context, checkpoint);
+
+    private final LoneControl control = new LoneControl(FakeCluster.SPEC, factory) {
+        @Override
+        public int formatVersion() {
+            return formatVersion;
+        }
+
         @Override
         public CompletableFuture<Done> readBarrier() {
             return leading;
@@ -99,10 +115,55 @@ class TokenTableTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "a cluster holds at most 100000 tokens")
-    void eachOfTheAdvertisersCanHaveAToken() {
+    void atTheDefaultHeapEachAdvertiserCanHaveATokenAndReplaceIt() {
+        heapBytes = 4L << 30;
+        control.restart();
         createForAdvertisers(400_000);
-        assertThat(control.entries()).isEqualTo(400_000);
+        for (long id = 1; id <= 400_000; id++) {
+            control.ask(new Create("second-" + id, Role.ADVERTISER, id, id + "'s second", "admin"));
+            control.ask(new Revoke("advertiser-" + id, "admin", ADMIN_SHA_256));
+        }
+
+        assertThat(control.checkpoint().state()).hasSizeLessThan(1 << 20);
+        control.restart();
+
+        Changes last = control.ask(new ReadChanges(1_199_998, true));
+        assertThat(last.more()).isFalse();
+        assertThat(last.tokens())
+                .extracting(Token::name, token -> token.revoked() != null)
+                .containsExactly(tuple("second-400000", false), tuple("advertiser-400000", true));
+        assertThat(control.ask(new ListTokens("", 1)).tokens().getFirst().revoked())
+                .isNotNull();
+    }
+
+    @Test
+    void replicasThatSaveAtOtherTimesSaveTheSame() {
+        LoneControl other = new LoneControl(FakeCluster.SPEC);
+        for (long id = 1; id <= 16_000; id++) {
+            Create create = new Create("advertiser-" + id, Role.ADVERTISER, id, id + "'s", "admin");
+            control.ask(create);
+            other.ask(create);
+            if (id % 2_500 == 0) {
+                other.restart();
+            }
+        }
+
+        assertThat(control.checkpoint().files())
+                .hasSize(3)
+                .isEqualTo(other.checkpoint().files());
+        assertThat(control.checkpoint().state()).isEqualTo(other.checkpoint().state());
+    }
+
+    @Test
+    void untilTheUpgradeIsFinishedTheTableStaysAsTheLastReleaseReadsIt() {
+        formatVersion = 1;
+        heapBytes = 4L << 30;
+        control.restart();
+        createForAdvertisers(100_000);
+
+        assertThatThrownBy(() -> control.ask(OPS)).hasMessageContaining("finish the upgrade");
+        assertThat(control.checkpoint().formatVersion()).isEqualTo(1);
+        assertThat(control.checkpoint().files()).isEmpty();
     }
 
     private void createForAdvertisers(int count) {
