@@ -24,6 +24,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.admin.health.CertificateWatch;
 import clickledger.server.admin.health.SideDisks;
+import clickledger.server.admin.retention.ColdLabel;
 import clickledger.server.admin.retention.Retention;
 import clickledger.server.console.ConsoleRoutes;
 import clickledger.server.http.NodeServices;
@@ -86,6 +87,7 @@ public final class Node implements AutoCloseable {
             NodeFiles.claim(config);
             FolderMigration.run(config, new LocalDisk(config.configDir()), data);
         }));
+        ColdLabel coldLabel = ColdLabel.open(config);
         LocalMachine machine = own(new LocalMachine(config.dataDir(), config.configDir(), environment.wallClock()));
         RosterCopy roster = new RosterCopy(config, machine);
         Directory directory = roster.directory();
@@ -111,8 +113,8 @@ public final class Node implements AutoCloseable {
         Peers peers = replication.peers();
         Router router = replication.router();
         RaftHost host = replication.host();
-        own(Retention.start(config, router, host));
-        own(SideDisks.start(config, transport));
+        Retention retention = own(Retention.start(config, coldLabel, router, host));
+        own(SideDisks.start(config, transport, () -> directory.formatVersion() >= 2 ? retention.absence() : null));
         CertificateWatch.start(
                 Certificates.shownToClients(config),
                 () -> peers.clock().status().wallMs(),

@@ -130,6 +130,10 @@ final class Diagnosis {
                         + disk.path());
             }
         }
+        SideDisks.Report disks = details.sideDisks().get(view.member().id());
+        if (disks != null && disks.coldAbsence() != null) {
+            problems.add(node + " can't move old files, because " + disks.coldAbsence());
+        }
         if (!host.clockAgrees() && !progress.spec().manualClock()) {
             problems.add(node + " can't lead, because its clock is more than 2 s from the others'");
         }

@@ -4,6 +4,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Request;
 import java.io.File;
 import java.nio.file.Path;
@@ -12,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the free space of the disks that a node writes to besides its data disk. It has its own thread, because a cold
@@ -29,7 +32,7 @@ public final class SideDisks implements AutoCloseable {
     private final Path configDir;
     private final Path coldDir;
     private final long reserveBytes;
-    private volatile Report report = new Report(List.of());
+    private volatile List<Space> spaces = List.of();
 
     public enum Use {
         CONFIG,
@@ -38,8 +41,10 @@ public final class SideDisks implements AutoCloseable {
 
     public record Space(Use use, String path, long freeBytes, boolean low) {}
 
+    /** With why the cold disk is taken to be absent, if it is. */
     @Format("side-disks.report")
-    public record Report(List<Space> disks) {}
+    public record Report(
+            List<Space> disks, @Since(2) @Nullable String coldAbsence) {}
 
     /** Asks a node. */
     @Format("side-disks.read")
@@ -53,10 +58,11 @@ public final class SideDisks implements AutoCloseable {
         reserveBytes = config.settings().get(Setting.DISK_RESERVE);
     }
 
-    public static SideDisks start(NodeConfig config, Transport transport) {
+    public static SideDisks start(NodeConfig config, Transport transport, Supplier<@Nullable String> coldAbsence) {
         SideDisks disks = new SideDisks(config);
         var _ = disks.thread.scheduleWithFixedDelay(disks::measure, 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
-        transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(disks.report));
+        transport.serve(
+                Read.class, (_, _) -> CompletableFuture.completedFuture(new Report(disks.spaces, coldAbsence.get())));
         return disks;
     }
 
@@ -74,8 +80,8 @@ public final class SideDisks implements AutoCloseable {
         }
         long coldFree = cold.getUsableSpace();
         long leastCold = Math.max(1, Math.min(reserveBytes, cold.getTotalSpace() / SMALL_DISK_DIVISOR));
-        report = new Report(List.of(
+        spaces = List.of(
                 new Space(Use.CONFIG, configDir.toString(), configFree, configFree < LEAST_CONFIG_BYTES),
-                new Space(Use.COLD, coldDir.toString(), coldFree, coldFree < leastCold)));
+                new Space(Use.COLD, coldDir.toString(), coldFree, coldFree < leastCold));
     }
 }

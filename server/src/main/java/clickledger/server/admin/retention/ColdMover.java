@@ -11,7 +11,6 @@ import clickledger.core.io.FileRef;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ShardId;
-import clickledger.storage.disk.ColdCalls;
 import clickledger.storage.disk.ColdFolder;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -42,6 +41,7 @@ final class ColdMover {
     private final ReplicaHost host;
     private final Path dataDir;
     private final Path coldDir;
+    private final ColdLabel label;
     private final int firstPeriod;
 
     /** A ledger has only a few files a day, so each start looks at them once. */
@@ -50,12 +50,13 @@ final class ColdMover {
     /** Where it has gone on past a link whose target was away. The stored position stays, so that the next start comes back. */
     private final Map<ShardId, Position> pastAbsentFile = new HashMap<>();
 
-    /** A click shard's oldest file, and a ledger's old ones. */
-    private final Map<ShardId, List<FileRef>> firstToMove = new HashMap<>();
+    /** The click shards whose oldest file it has looked at. */
+    private final Set<ShardId> begun = new HashSet<>();
 
     private boolean metAbsentFile;
 
-    ColdMover(ReplicaHost host, Path dataDir, Path coldDir, int firstPeriod) {
+    ColdMover(ReplicaHost host, Path dataDir, Path coldDir, ColdLabel label, int firstPeriod) {
+        this.label = label;
         this.host = host;
         this.dataDir = dataDir.toAbsolutePath().normalize();
         this.coldDir = coldDir.toAbsolutePath().normalize();
@@ -64,6 +65,13 @@ final class ColdMover {
 
     Path coldDir() {
         return coldDir;
+    }
+
+    /** Early, so that the disk is known before its first file is due. */
+    void checkDisk() throws IOException {
+        if (label.isInUse(dataDir)) {
+            label.require();
+        }
     }
 
     /** Whether the shard has a replica here, be it one that is still being copied. */
@@ -89,7 +97,7 @@ final class ColdMover {
     private int moveArchive(ColdProgress progress, int throughPeriod) throws IOException {
         ShardId shard = progress.shard();
         Position position = positionOf(progress);
-        if (!firstToMove.containsKey(shard) && beginsElsewhere(shard, throughPeriod)) {
+        if (!begun.contains(shard) && beginsElsewhere(shard, throughPeriod)) {
             position = restart(progress);
         }
         position = pastAbsentFile.getOrDefault(shard, position);
@@ -129,7 +137,7 @@ final class ColdMover {
             if (!files.isEmpty()) {
                 boolean elsewhere =
                         ColdFolder.isElsewhere(host.file(shard, files.getFirst().name()), coldDirOf(shard));
-                firstToMove.put(shard, List.of(files.getFirst()));
+                begun.add(shard);
                 return elsewhere;
             }
         }
@@ -155,7 +163,6 @@ final class ColdMover {
         }
         Object found = host.handle(shard, new ListSealedFiles(throughPeriod)).get(TIMEOUT_MS, TimeUnit.MILLISECONDS);
         List<FileRef> old = ((ListSealedFiles.Found) found).files();
-        firstToMove.put(shard, old);
         int moved =
                 move(shard, old.stream().filter(file -> !seen.contains(file)).toList());
         seenLedgerFiles.put(shard, new HashSet<>(old));
@@ -199,10 +206,12 @@ final class ColdMover {
         if (due.isEmpty()) {
             return 0;
         }
-        requireColdDisk();
+        label.require();
         int moved = 0;
         try (ColdFolder cold = new ColdFolder(coldDirOf(shard), dataDir)) {
             for (FileRef file : due) {
+                // The disk may go at any time, and an earlier release may have left the same folders beneath it.
+                label.require();
                 try {
                     if (cold.take(host.file(shard, file.name()), file)) {
                         moved++;
@@ -215,25 +224,6 @@ final class ColdMover {
             }
         }
         return moved;
-    }
-
-    /**
-     * A file that moved into a bare mount point would be hidden once the disk is back. A new, empty disk looks the same, but there
-     * the other replicas soon replace the links.
-     */
-    private void requireColdDisk() throws IOException {
-        if (ColdCalls.call(() -> Files.isDirectory(coldDir))) {
-            return;
-        }
-        for (Map.Entry<ShardId, List<FileRef>> shard : firstToMove.entrySet()) {
-            for (FileRef file : shard.getValue()) {
-                Path link = host.file(shard.getKey(), file.name());
-                if (Files.isSymbolicLink(link) && Files.notExists(link)) {
-                    throw new IOException("that folder is missing, and " + link
-                            + " leads nowhere. Mount the cold disk, or create the folder if the disk is new");
-                }
-            }
-        }
     }
 
     private Path coldDirOf(ShardId shard) {

@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class Retention implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
     private static final long POLL_MS = 10_000;
+    private static final long CHECK_MS = 1000;
     private static final long TIMEOUT_MS = 5000;
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
@@ -41,17 +43,20 @@ public final class Retention implements AutoCloseable {
     /** So that a cold folder which stays unwritable fills no log. */
     private final Set<ShardId> failing = new HashSet<>();
 
-    Retention(NodeConfig config, Shards shards, ReplicaHost host) {
+    private volatile @Nullable String absence;
+
+    Retention(NodeConfig config, ColdLabel label, Shards shards, ReplicaHost host) {
         this.shards = shards;
         spec = config.spec();
         hotMs = config.settings().get(Setting.RETENTION_HOT).toMillis();
-        mover = new ColdMover(host, config.dataDir(), config.coldDir(), spec.firstPeriod());
+        mover = new ColdMover(host, config.dataDir(), config.coldDir(), label, spec.firstPeriod());
         throughPeriod = spec.firstPeriod() - 1;
     }
 
-    public static Retention start(NodeConfig config, Shards shards, ReplicaHost host) {
-        Retention retention = new Retention(config, shards, host);
+    public static Retention start(NodeConfig config, ColdLabel label, Shards shards, ReplicaHost host) {
+        Retention retention = new Retention(config, label, shards, host);
         var _ = retention.thread.scheduleWithFixedDelay(retention::poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
+        var _ = retention.thread.scheduleWithFixedDelay(retention::checkDisk, 0, CHECK_MS, TimeUnit.MILLISECONDS);
         return retention;
     }
 
@@ -65,6 +70,25 @@ public final class Retention implements AutoCloseable {
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Why no file can move, and what to do, if the cold disk is not the one that the node knows. For any thread. */
+    public @Nullable String absence() {
+        return absence;
+    }
+
+    void checkDisk() {
+        try {
+            mover.checkDisk();
+            absence = null;
+        } catch (ColdLabel.AbsentException e) {
+            if (absence == null) {
+                LOG.warn("this node can't move old files, because {}", e.getMessage());
+            }
+            absence = e.getMessage();
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("cannot label {}, which the first move will say", mover.coldDir(), e);
         }
     }
 

@@ -160,12 +160,19 @@ class HealthTest {
     void aFullColdOrConfigurationDiskIsNamed() {
         SideDisks.Space roomy = new SideDisks.Space(SideDisks.Use.COLD, "/cold", 1L << 40, false);
         sideDisks.put(
-                1, new SideDisks.Report(List.of(new SideDisks.Space(SideDisks.Use.CONFIG, "/etc/c", 0, true), roomy)));
-        sideDisks.put(3, new SideDisks.Report(List.of(new SideDisks.Space(SideDisks.Use.COLD, "/cold", 8192, true))));
+                1,
+                new SideDisks.Report(
+                        List.of(new SideDisks.Space(SideDisks.Use.CONFIG, "/etc/c", 0, true), roomy), null));
+        sideDisks.put(
+                3,
+                new SideDisks.Report(
+                        List.of(new SideDisks.Space(SideDisks.Use.COLD, "/cold", 8192, true)),
+                        "its cold disk lacks /a"));
         assertThat(problems())
                 .containsExactly(
                         "replicated: node 1 has 0 KiB left on its configuration disk, /etc/c",
-                        "replicated: node 3 has 8 KiB left on its cold disk, /cold");
+                        "replicated: node 3 has 8 KiB left on its cold disk, /cold",
+                        "replicated: node 3 can't move old files, because its cold disk lacks /a");
     }
 
     @Test

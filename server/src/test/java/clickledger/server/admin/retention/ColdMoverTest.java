@@ -20,6 +20,7 @@ import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.DiskFileStore;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -31,11 +32,20 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColdMoverTest {
     private static final ShardId CLICKS = ShardId.click(0);
     private static final ShardId LEDGER = ShardId.ledger(0);
     private static final int DAYS = 10;
+
+    private static final ClusterDefinition CLUSTER = ClusterDefinition.create(
+            new Settings(Map.of("shards", "1", "replicas", "1"), Setting.OF_CLUSTER),
+            List.of(new Member(1, "127.0.0.1:1", "", "")),
+            Instant.EPOCH,
+            new byte[32],
+            false);
 
     private final Host host = new Host();
     private final Set<String> lookedAt = new TreeSet<>();
@@ -135,8 +145,9 @@ class ColdMoverTest {
         assertThat(startedWith("new").move(CLICKS, 2)).isEqualTo(2);
         assertThat(startedWith("new").move(LEDGER, 2)).isOne();
 
-        assertThat(host.file(CLICKS, attempts(2)).toRealPath()).hasParent(data.resolve("new/click-0"));
-        assertThat(data.resolve("cold/click-0")).isEmptyDirectory();
+        assertThat(host.file(CLICKS, attempts(2)).toRealPath())
+                .hasParent(config("new").coldDir().resolve("click-0"));
+        assertThat(config("cold").coldDir().resolve("click-0")).isEmptyDirectory();
         assertThat(startedWith("new").move(CLICKS, 2)).isZero();
     }
 
@@ -163,35 +174,97 @@ class ColdMoverTest {
         Files.move(data.resolve("cold"), data.resolve("unmounted"));
         ColdMover mover = started();
 
-        assertThatIOException().isThrownBy(() -> mover.move(CLICKS, 1)).withMessageContaining("Mount the cold disk");
+        assertThatIOException().isThrownBy(() -> mover.move(CLICKS, 1)).withMessageContaining("Mount the disk");
 
         Files.move(data.resolve("unmounted"), data.resolve("cold"));
         assertThat(mover.move(CLICKS, 1)).isOne();
     }
 
+    /** The other replicas have their disks, and give the node its cold files again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nothingMovesIntoABareMountPointOnceTheLinksAreRepaired(boolean wasLabelled) throws Exception {
+        writeDay(0);
+        started().move(CLICKS, 0);
+        if (!wasLabelled) {
+            Files.delete(data.resolve("cold.label"));
+        }
+        unmount();
+        started();
+        arrive(CLICKS, write(CLICKS, attempts(0)));
+        writeDay(1);
+        statements.add(write(LEDGER, "statement-0"));
+
+        ColdMover mover = started();
+        assertThatIOException().isThrownBy(() -> mover.move(LEDGER, 1));
+        assertThatIOException().isThrownBy(() -> mover.move(CLICKS, 1));
+        assertThat(data.resolve("cold")).isEmptyDirectory();
+
+        mount();
+        assertThat(mover.move(CLICKS, 1)).isEqualTo(2);
+    }
+
+    @Test
+    void theDiskIsKnownBeforeItsFirstFile() throws Exception {
+        Files.createDirectory(data.resolve("cold"));
+        started().checkDisk();
+        unmount();
+        writeDay(0);
+
+        assertThatIOException().isThrownBy(() -> started().move(CLICKS, 0));
+    }
+
+    @Test
+    void aNewDiskIsUsedOnceItHasTheNodesFolderAndTheOldOneIsThenNot() throws Exception {
+        writeDay(0);
+        started().move(CLICKS, 0);
+        unmount();
+        writeDay(1);
+        Path folder = config("cold").coldDir();
+        assertThatIOException().isThrownBy(started()::checkDisk).withMessageEndingWith("create the folder " + folder);
+
+        Files.createDirectories(folder);
+        assertThat(started().move(CLICKS, 1)).isOne();
+
+        mount();
+        assertThatIOException().isThrownBy(started()::checkDisk);
+    }
+
     /** A host has no report of a replica that has moved to it, until that serves. */
     @Test
     void aReplicaThatIsStillBeingCopiedShedsItsOldFiles() throws Exception {
-        Settings settings = new Settings(Map.of("shards", "1", "replicas", "1"), Setting.OF_CLUSTER);
-        ClusterDefinition cluster = ClusterDefinition.create(
-                settings, List.of(new Member(1, "127.0.0.1:1", "", "")), Instant.EPOCH, new byte[32], false);
-        NodeConfig config = new NodeConfig(
-                data, cluster, new Settings(Map.of("node.id", "1", "data.dir", data.toString()), Setting.OF_NODE));
+        NodeConfig config = config("cold");
         writeDay(0);
 
-        try (Retention retention = new Retention(config, null, host)) {
+        try (Retention retention = new Retention(config, ColdLabel.open(config), null, host)) {
             retention.moveThrough(0);
         }
 
         assertThat(host.file(CLICKS, attempts(0))).isSymbolicLink();
     }
 
-    private ColdMover started() {
+    private void unmount() throws IOException {
+        Files.move(data.resolve("cold"), data.resolve("unmounted"));
+        Files.createDirectory(data.resolve("cold"));
+    }
+
+    private void mount() throws IOException {
+        Files.move(data.resolve("cold"), data.resolve("hidden"));
+        Files.move(data.resolve("unmounted"), data.resolve("cold"));
+    }
+
+    private ColdMover started() throws IOException {
         return startedWith("cold");
     }
 
-    private ColdMover startedWith(String coldDir) {
-        return new ColdMover(host, data, data.resolve(coldDir), 0);
+    private ColdMover startedWith(String coldDir) throws IOException {
+        NodeConfig config = config(coldDir);
+        return new ColdMover(host, data, config.coldDir(), ColdLabel.open(config), 0);
+    }
+
+    private NodeConfig config(String coldDir) {
+        Map<String, String> settings = Map.of("node.id", "1", "data.dir", data.toString(), "cold.dir", coldDir);
+        return new NodeConfig(data, CLUSTER, new Settings(settings, Setting.OF_NODE));
     }
 
     private ColdProgress progress(ShardId shard) {
