@@ -80,6 +80,7 @@ final class Leader {
                         machine,
                         planner,
                         outbox,
+                        ids.maxJoinedBytes(),
                         stale -> lookUp(new StoreVerdicts(stale.group().verdicts()), stale.bytes(), stale.answer()))
                 : null;
     }

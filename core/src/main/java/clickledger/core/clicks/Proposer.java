@@ -33,8 +33,6 @@ import java.util.function.Supplier;
 final class Proposer {
     static final long TICK_MS = 500;
 
-    private static final int MAX_JOINED_BYTES = 6 << 20;
-
     /** A verdict takes as long to apply as 30 attempts, and the attempts of its entry wait for it. */
     private static final int MAX_JOINED_VERDICT_BYTES = 256 << 10;
 
@@ -43,6 +41,7 @@ final class Proposer {
     private final ClickMachine machine;
     private final BoundaryPlanner planner;
     private final Outbox outbox;
+    private final int maxJoinedBytes;
     private final Consumer<Pending.Verdicts> lookAgain;
     private final Linger linger;
     private final TermScope term;
@@ -65,11 +64,13 @@ final class Proposer {
             ClickMachine machine,
             BoundaryPlanner planner,
             Outbox outbox,
+            int maxJoinedBytes,
             Consumer<Pending.Verdicts> lookAgain) {
         this.context = context;
         this.machine = machine;
         this.planner = planner;
         this.outbox = outbox;
+        this.maxJoinedBytes = maxJoinedBytes;
         this.lookAgain = lookAgain;
         loop = context.loop();
         linger = new Linger(loop.elapsedMs());
@@ -160,17 +161,17 @@ final class Proposer {
         List<Pending> taken = new ArrayList<>();
         verdictsFirst = !verdictsFirst;
         int bytes = verdictsFirst ? take(verdictQueue, MAX_JOINED_VERDICT_BYTES, 0, taken) : 0;
-        bytes = take(queue, MAX_JOINED_BYTES, bytes, taken);
+        bytes = take(queue, maxJoinedBytes, bytes, taken);
         queuedBytes -= verdictsFirst ? bytes : take(verdictQueue, MAX_JOINED_VERDICT_BYTES, bytes, taken);
         return taken;
     }
 
     /** Adds to an entry of {@code entryBytes}, and returns its new size. */
-    private static int take(ArrayDeque<Pending> from, int maxBytes, int entryBytes, List<Pending> taken) {
+    private int take(ArrayDeque<Pending> from, int maxBytes, int entryBytes, List<Pending> taken) {
         int bytes = 0;
         while (!from.isEmpty()) {
             int more = bytes + from.getFirst().bytes();
-            if (!taken.isEmpty() && (more > maxBytes || entryBytes + more > MAX_JOINED_BYTES)) {
+            if (!taken.isEmpty() && (more > maxBytes || entryBytes + more > maxJoinedBytes)) {
                 break;
             }
             bytes = more;

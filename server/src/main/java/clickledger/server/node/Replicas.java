@@ -21,6 +21,12 @@ import java.util.Map;
 
 /** Joins each kind of shard's logic with its storage. */
 public final class Replicas {
+    /** What a node needs whatever its heap: classes' data, caches, and a request of the largest size. */
+    private static final long FIXED_NODE_BYTES = 96 << 20;
+
+    /** The same for each click replica: requests that wait for it, an entry's buffers, and a file that is being built. */
+    private static final long FIXED_REPLICA_BYTES = 48 << 20;
+
     private Replicas() {}
 
     public static Replica.Factory factory(NodeConfig config, ShardId shard) {
@@ -29,10 +35,10 @@ public final class Replicas {
                 ClickShard.factory(
                         SegmentedIdIndex.factory(
                                 config.idBytes() / clickReplicasPerNode(config),
-                                config.heapBytes() * 3 / 8 / clickReplicasPerNode(config)),
+                                sharedHeapBytes(config) * 3 / 8 / clickReplicasPerNode(config)),
                         RunVerdictStore.factory(Migration::verdictHistory),
                         new ParquetArchive());
-            case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(config.heapBytes()));
+            case LEDGER -> LedgerReplica.factory(PackedRunStore::new, LedgerLimits.forHeap(sharedHeapBytes(config)));
             case CONTROL ->
                 ControlReplica.factory(
                         Map.of(
@@ -41,6 +47,12 @@ public final class Replicas {
                                         new RosterKeeper(control, saved, Roster.founding(config.definition()))),
                         config.heapBytes());
         };
+    }
+
+    /** What the shares of segments and of ledgers are taken from. They would not fit a small heap beside the fixed needs. */
+    private static long sharedHeapBytes(NodeConfig config) {
+        long fixedBytes = FIXED_NODE_BYTES + FIXED_REPLICA_BYTES * clickReplicasPerNode(config);
+        return Math.max(config.heapBytes() / 4, config.heapBytes() - fixedBytes);
     }
 
     private static int clickReplicasPerNode(NodeConfig config) {

@@ -192,6 +192,12 @@ public final class SegmentedIdIndex implements IdIndex {
                 || bytes + rows * ROW_OVERHEAD_BYTES >= segmentMemoryBytes;
     }
 
+    /** The entry that fills a segment takes it past its share by a quarter at most. */
+    @Override
+    public int maxJoinedBytes() {
+        return (int) Math.min(MAX_JOINED_BYTES, segmentMemoryBytes / 4);
+    }
+
     @Override
     public RawSegment roll() {
         if (openRows() == 0) {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * It owns the files whose names start with {@code ids-}, and deletes them itself.
  */
 public interface IdIndex extends AutoCloseable {
+    int MAX_JOINED_BYTES = 6 << 20;
+
     /** How long after its stamp {@link #history} still finds an attempt. */
     long HISTORY_MS = 62 * BillingCalendar.DAY_MS;
 
@@ -104,6 +106,11 @@ public interface IdIndex extends AutoCloseable {
 
     /** Whether so many more rows and bytes bring the open segment to a bound, so that it must be rolled after them. */
     boolean openIsFullWith(int rows, int bytes);
+
+    /** How many bytes of rows a leader may join in one entry. Every replica keeps several buffers that grow with it. */
+    default int maxJoinedBytes() {
+        return MAX_JOINED_BYTES;
+    }
 
     /**
      * Closes the open segment, which must not be empty. The next {@link #checkpoint} writes its files. If several
