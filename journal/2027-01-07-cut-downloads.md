@@ -23,6 +23,6 @@ the client, so that it is also cut off if a proxy drops the answer's header. Old
 **Checked** with nginx 1.22.1 with only `proxy_pass` set, on 200,000 rows, with SIGKILL and with SIGTERM. curl through one nginx exits with 18. The
 command fails through one and through two, and all three get every row with no fault.
 
-**Left.** curl and the console's downloads behind *two* HTTP/1.0 proxies, which no server can help without changing the file.
+**Left.** A reader that asks for no mark, such as plain curl, behind *two* HTTP/1.0 proxies. No server can help that without changing the file. The console asks for one.
 
 **Tests.** `CutDownloadTest`, with and without TLS, and `ProxyAnswersTest.aDownloadThatLacksItsEndIsFetchedAgain`.

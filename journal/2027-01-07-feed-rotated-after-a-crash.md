@@ -11,9 +11,9 @@ renamed in its folder, with the mark's checksum and only entries after it, cuts 
 
 I thought of finding the old file by its content alone. That could cut a user's copy, or another feed's file.
 
-**Left.** A kill within a file's very first page, followed by `copytruncate` (or a deletion whose inode the new file gets), looks just like a kill before anything was
-written. It must go on by itself then, so the copy's entries come again.
+A kill within a file's very first page, followed by `copytruncate`, looked just like a kill before anything was written, and I first thought that nothing could tell them apart. Now a file's first
+byte is stored alone, and the mark says so before the rest follows. An empty file under such a mark was emptied. A copy from before that holds one `{` and no entry.
 
 **Cost.** One more synced write of the mark for each page that has entries.
 
-**Tests.** `FeedFileTest.cutsOffWhatACrashLeftInAFileThatWasRenamedSince` and `saysWhereToCutAFileThatWasMovedOutOfReachAfterACrash`.
+**Tests.** `FeedFileTest.cutsOffWhatACrashLeftInAFileThatWasRenamedSince`, `saysWhereToCutAFileThatWasMovedOutOfReachAfterACrash` and `saysWhereToCutACopyThatWasTakenAfterACrashInTheFirstPage`.

@@ -9,7 +9,4 @@ below it were billed to the wrong advertiser.
 
 **Fix.** A row that names three fields or more, and moves one, is a header whatever else it holds.
 
-**Left,** from the same check, and not tried: a macro row spelt just as the header, a cold day that moves into a bare mount point after a rolling restart
-(`ColdMover.requireColdDisk` knows an absent disk only by dead links, which repairs replace), and `nodes resume`, which doesn't raise the replicas. The README lists them.
-
 **Test.** `FileReadingTest.aLaterHeaderMayHaveANameThatStartsWithADigit`.

@@ -13,6 +13,7 @@ Refusing all bracketed names was my first version. But a real header with other 
 **Two leads of the same check.** `%7Bclick_id%7D` passed as an id. And under a header that ends in commas, an unquoted `250,000` was read as 250, since its second half had
 a column. Both are refused now.
 
-**Left.** `click_id,bot traffic` under `click_id,reason` is still a header: nothing tells it from one.
+**A line with two readings.** Nothing tells `click_id,bot traffic` under `click_id,reason` from a header, and I first left it one, so later rows lost their reasons and verdict ids. Calling it a bad row would
+misread them if it is a header. The file now ends there with an error that names the line. Sending it again is safe.
 
-**Tests.** `FileReadingTest.aRowWhoseIdIsAMacroIsNoHeader` and `aSplitNumberDoesNotHideUnderAHeadersEmptyColumns`.
+**Tests.** `FileReadingTest.aRowWhoseIdIsAMacroIsNoHeader`, `aLineThatMayBeAHeaderOrARowIsNeverGuessed` and `aSplitNumberDoesNotHideUnderAHeadersEmptyColumns`.

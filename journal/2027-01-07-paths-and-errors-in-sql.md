@@ -11,5 +11,7 @@ elsewhere a full disk failed the recount in place of dividing its passes.
 write to `/dev/full` showed that DuckDB wraps the message.
 
 **Left.** A path that has both a backslash and one of `*?[` still fails with "No files found", since DuckDB's patterns take a backslash for a separator.
+A class that matches a backslash without holding one, `[!]-~ -[]`, was tried: it found no file, and broke paths with a backslash alone, which work. DuckDB also splits the names that it lists.
+`DatabaseTest.aFileIsReadFromAFolderWithABackslashAndABracket` is expected to fail.
 
 **Cost.** A write that fails for another cause is first tried again with less spill. **Tests.** `DatabaseTest`, and `OldRowsTest`, which now runs in such a folder.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.duckdb.DuckDBColumnType.BIGINT;
 
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DatabaseTest {
     /** So late that the first rows have long been handed out. */
@@ -69,6 +72,26 @@ class DatabaseTest {
         assertThat(database.number(
                         "-- it's ${unset}\nSELECT ${n} + length('a''${n}') + length('${HOSTNAME}') AS \"${x}\""))
                 .isEqualTo(7 + 6 + 11);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a\\b", "a[1]*?"})
+    void aFileIsReadWhateverItsFolderIsCalled(String name, @TempDir Path parent) throws IOException {
+        assertThat(readBack(parent, name)).isEqualTo(7);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "No files found that match the pattern")
+    void aFileIsReadFromAFolderWithABackslashAndABracket(@TempDir Path parent) throws IOException {
+        assertThat(readBack(parent, "a\\b [1]")).isEqualTo(7);
+    }
+
+    private long readBack(Path parent, String folder) throws IOException {
+        Path written = parent.resolve("rows.parquet");
+        database.execute("COPY (SELECT 7::BIGINT AS n) TO " + Database.literal(written));
+        Path file = Files.move(
+                written, Files.createDirectory(parent.resolve(folder)).resolve("rows.parquet"));
+        return database.number("SELECT n FROM " + Database.parquet(List.of(file)));
     }
 
     @Test

@@ -10,10 +10,13 @@ const MAX_PAGE = 10_000;
 const READ_TIMEOUT_MS = 30_000;
 /** A node that works answers every write within 5 s. */
 const WRITE_TIMEOUT_MS = 8_000;
+/** A node ends a streamed body with this header's text, since proxies can pass one that was cut off for whole. */
+const END_MARK_HEADER = "Clickledger-End-Mark";
+const END_MARK = crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 export class ApiError extends Error {
   /**
-   * @param {number} status 0 if there was no answer
+   * @param {number} status 0 if there was no whole answer from a node
    * @param {string} detail
    */
   constructor(status, detail) {
@@ -104,12 +107,16 @@ export async function download(path, query, fileName) {
 }
 
 /**
- * The whole body of a successful answer. One that was cut off is an error, so half a file is never saved.
+ * The whole body of a node's successful answer. So neither half a file nor a proxy's page is ever saved.
  * @param {string} url
  * @param {RequestInit} request
  */
 async function call(url, request) {
-  const headers = { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" };
+  const headers = {
+    Authorization: `Bearer ${token.get()}`,
+    "Content-Type": "application/json",
+    [END_MARK_HEADER]: END_MARK,
+  };
   let response, body;
   try {
     response = await fetch(url, { ...request, headers });
@@ -117,9 +124,21 @@ async function call(url, request) {
   } catch {
     throw new ApiError(0, "The node did not answer.");
   }
-  if (response.ok) return body;
+  if (response.ok && response.headers.has(END_MARK_HEADER)) return withoutEndMark(body);
+  if (response.ok && !response.redirected && /^(application\/json|text\/csv)/.test(body.type)) return body;
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
-  throw new ApiError(response.status, detailOf(await body.text()) ?? `The node answered ${response.status}.`);
+  const detail = response.ok ? undefined : detailOf(await body.text());
+  if (detail) throw new ApiError(response.status, detail);
+  throw new ApiError(
+    0,
+    `The answer, with status ${response.status}, is not the node's. A proxy may want you to sign in again.`,
+  );
+}
+
+/** @param {Blob} body */
+async function withoutEndMark(body) {
+  if ((await body.slice(-END_MARK.length).text()) !== END_MARK) throw new ApiError(0, "The answer was cut off.");
+  return body.slice(0, -END_MARK.length, body.type);
 }
 
 /**

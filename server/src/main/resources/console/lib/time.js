@@ -9,9 +9,16 @@ export const DAY_MS = 24 * HOUR_MS;
 /** @type {Intl.DateTimeFormat | undefined} */
 let offsets;
 
+/** The billing zone as browsers know it. They take an offset only bare, and Java also as `UTC+08:00` or `Z`. */
+export function browserZone() {
+  return session()
+    .billing.zone.replace(/^(UTC?|GMT)(?=[+-])/, "")
+    .replace(/^(Z|UT)$/, "UTC");
+}
+
 /** @param {number} ms */
 function offsetMs(ms) {
-  offsets ??= new Intl.DateTimeFormat("en", { timeZone: session().billing.zone, timeZoneName: "longOffset" });
+  offsets ??= new Intl.DateTimeFormat("en", { timeZone: browserZone(), timeZoneName: "longOffset" });
   const [, sign = "+", hours = "0", minutes = "0"] = /GMT([+-])(\d\d):(\d\d)/.exec(offsets.format(ms)) ?? [];
   return (sign === "-" ? -1 : 1) * (Number(hours) * HOUR_MS + Number(minutes) * MINUTE_MS);
 }

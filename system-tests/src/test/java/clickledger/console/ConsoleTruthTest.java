@@ -160,6 +160,53 @@ class ConsoleTruthTest {
     }
 
     @Test
+    void aProxysSignInPageIsNeitherSavedNorTheEndOfRefreshing() {
+        storeClicks(146, "behind-a-proxy");
+        browser.open("/advertisers/146");
+        browser.sees("Gross clicks 1");
+        browser.script("""
+                window.real = fetch;
+                window.fetch = async () => new Response('<p>Sign in', {headers: {'Content-Type': 'text/html'}})""");
+        browser.sees(OUT_OF_DATE, "not the node's");
+        browser.click("Ads as CSV");
+        browser.seesIn("[role=alert]", "not the node's");
+
+        browser.script("window.fetch = window.real");
+        storeClicks(146, "afterwards");
+        browser.sees("Gross clicks 2");
+    }
+
+    @Test
+    void aDownloadThatProxiesPassAsWholeWithoutItsEndIsNotSaved() {
+        storeClicks(147, "cut-off");
+        browser.open("/advertisers/147");
+        browser.sees("Gross clicks 1");
+        browser.script("""
+                const real = fetch;
+                window.fetch = async (url, request) => {
+                    const answer = await real(url, request);
+                    if (!url.includes('.csv')) return answer;
+                    const headers = new Headers(answer.headers);
+                    headers.set('Clickledger-End-Mark', request.headers['Clickledger-End-Mark'] ?? '');
+                    return new Response((await answer.text()).slice(0, 20), {headers});
+                }""");
+        browser.click("Ads as CSV");
+        browser.seesIn("[role=alert]", "cut off");
+    }
+
+    @Test
+    void aBillingZoneThatIsAnOffsetIsShown(@TempDir Path folder) throws IOException {
+        try (ManualCluster eastern =
+                new ManualCluster(folder, "2027-02-01T12:00:00Z", Map.of("billing.zone", "UTC+8"))) {
+            browser.start(eastern.local().node(1).url());
+            browser.signIn(eastern.node(1).token());
+            browser.sees("the billing zone");
+            browser.open("/advertisers/17");
+            browser.sees("Gross clicks 0", "UTC+08:00");
+        }
+    }
+
+    @Test
     void aVoidWhoseAnswerIsLostIsUnknownUntilThePageHasReadIt() {
         storeClicks(44, "lost");
         // From the void on no answer arrives, not even that to a read which is under way.

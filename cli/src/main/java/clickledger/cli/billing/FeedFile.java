@@ -51,8 +51,9 @@ final class FeedFile implements AutoCloseable {
     /**
      * @param fileKey stays with the file when that is renamed
      * @param from where the page starts. Users change the mark's own length, so it is repeated here
+     * @param begun whether a file's first byte was stored, so that an empty file must have been emptied since
      */
-    record Writing(String fileKey, long from) {}
+    record Writing(String fileKey, long from, boolean begun) {}
 
     /** Appending leaves no hole of NULs if the file is emptied just before a write, but can't be combined with reading. */
     private record Opened(
@@ -93,6 +94,13 @@ final class FeedFile implements AutoCloseable {
             CRC32C checksum = new CRC32C();
             checksum.update(last.flip());
             return checksum.getValue();
+        }
+
+        void store(ByteBuffer bytes) throws IOException {
+            while (bytes.hasRemaining()) {
+                writer.write(bytes);
+            }
+            writer.force(true);
         }
 
         void cutTo(long bytes) throws IOException {
@@ -147,13 +155,14 @@ final class FeedFile implements AutoCloseable {
     }
 
     private void write(ByteBuffer page) throws IOException {
-        save(new Mark(
-                mark.cursor(), mark.bytes(), mark.checksum(), new Writing(String.valueOf(opened.key), mark.bytes())));
+        markWriting(mark.bytes() > 0);
         try {
-            while (page.hasRemaining()) {
-                opened.writer.write(page);
+            if (mark.bytes() == 0) {
+                opened.store(page.slice(0, 1));
+                page.position(1);
+                markWriting(true);
             }
-            opened.writer.force(true);
+            opened.store(page);
         } catch (IOException failure) {
             // A full disk invites a rotation, which may put the file out of reach.
             try {
@@ -166,6 +175,11 @@ final class FeedFile implements AutoCloseable {
         }
     }
 
+    private void markWriting(boolean begun) throws IOException {
+        Writing writing = new Writing(String.valueOf(opened.key), mark.bytes(), begun);
+        save(new Mark(mark.cursor(), mark.bytes(), mark.checksum(), writing));
+    }
+
     private void resume() throws IOException {
         long size = opened.writer.size();
         if (Files.exists(markFile)) {
@@ -176,7 +190,7 @@ final class FeedFile implements AutoCloseable {
         Writing writing = mark.writing();
         if (writing != null
                 && size == 0
-                && (writing.from() > 0 || !writing.fileKey().equals(String.valueOf(opened.key)))) {
+                && (writing.begun() || !writing.fileKey().equals(String.valueOf(opened.key)))) {
             cutRenamedFile(writing);
         } else if (size < mark.bytes()) {
             throw new IOException(file + " is shorter than " + markFile + " says; to go on in a new file, "
@@ -198,7 +212,7 @@ final class FeedFile implements AutoCloseable {
                 // The key of a file that was deleted may have passed to any other.
                 if (writing.fileKey().equals(String.valueOf(keyOf(sibling)))
                         && Files.isRegularFile(sibling)
-                        && Files.size(sibling) >= writing.from()) {
+                        && Files.size(sibling) >= Math.max(writing.from(), writing.begun() ? 1 : 0)) {
                     try (Opened renamed = Opened.at(sibling)) {
                         if (Objects.equals(mark.checksum(), renamed.checksumAt(writing.from()))
                                 && renamed.hasOnlyOnePageAfter(writing.from())) {

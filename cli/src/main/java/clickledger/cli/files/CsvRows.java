@@ -136,7 +136,7 @@ final class CsvRows implements RowSource {
      * A value that says {@code click_id} may be a macro that was not filled in. Taking its row for a header would drop
      * columns in silence, so one in doubt is a bad row.
      */
-    private boolean isHeader(List<String> values) {
+    private boolean isHeader(List<String> values) throws IOException {
         int at = IntStream.range(0, values.size())
                 .filter(i -> WantedFields.namesClickId(values.get(i)))
                 .findFirst()
@@ -163,10 +163,19 @@ final class CsvRows implements RowSource {
                 || read.stream().anyMatch(DATA.asMatchPredicate())) {
             return false;
         }
-        return named > 1
-                || (at == header.clickIdColumn()
-                        && (values.size() == 1 || speltAsBefore)
-                        && read.stream().noneMatch(CsvRows::isEmpty));
+        if (named > 1) {
+            return true;
+        }
+        boolean mayBeOne = at == header.clickIdColumn()
+                && (values.size() == 1 || speltAsBefore)
+                && read.stream().noneMatch(CsvRows::isEmpty);
+        // Where other columns are required, such a header is refused for lacking them.
+        if (mayBeOne && read.size() > 1 && fields.required.size() == 1) {
+            throw new IOException(
+                    "line " + line + " may be a header with other columns, or a row whose id is " + values.get(at)
+                            + ", so the lines below it have two readings; delete it, or give them a file of their own");
+        }
+        return mayBeOne;
     }
 
     private void hand(List<String> values, Listener listener) {

@@ -105,6 +105,18 @@ class FeedFileTest {
                 .hasMessageContaining("first " + line("1").length() + " bytes");
     }
 
+    @Test
+    void saysWhereToCutACopyThatWasTakenAfterACrashInTheFirstPage(@TempDir Path folder) throws IOException {
+        Path fresh = folder.resolve("entries");
+        try (FeedFile feed = FeedFile.open(fresh)) {
+            crashAfterWriting(feed, "1");
+        }
+        Files.copy(fresh, folder.resolve("entries.1"));
+        Files.write(fresh, new byte[0]);
+
+        assertThatThrownBy(() -> FeedFile.open(fresh).close()).hasMessageContaining("first 0 bytes");
+    }
+
     /** A page with no cursor fails between its entries and its mark. */
     private static void crashAfterWriting(FeedFile feed, String entryId) {
         JsonNode page = JsonMapper.shared().readTree("{\"entries\": [" + line(entryId) + "]}");

@@ -245,6 +245,19 @@ class FileReadingTest {
     }
 
     @Test
+    void aLineThatMayBeAHeaderOrARowIsNeverGuessed() throws IOException {
+        String rows = """
+                click_id,reason,verdict_id
+                a,bot traffic,case-16
+                click_id,bot traffic,case-17
+                b,bot traffic,case-18
+                """;
+        assertThat(run("void", rows, UTF_8)).isNotZero();
+        assertThat(err.toString()).contains("line 3 may be a header");
+        assertThat(out.toString()).doesNotContain("\"b\"");
+    }
+
+    @Test
     void aLaterHeaderMayHaveANameThatStartsWithADigit() throws IOException {
         String rows = """
                 click_id,advertiser_id,ad_id,event_time,cost_micros,source

@@ -1,10 +1,9 @@
-package clickledger.issues;
+package clickledger.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.local.LocalNode;
 import clickledger.contract.ManualCluster;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -33,7 +32,6 @@ class SmallHeapTest {
     private final AtomicInteger answered = new AtomicInteger();
 
     @Test
-    @KnownIssue(failsWith = "ran out of heap", isRace = true)
     void fullRequestsWithLongIdsEndNoNode(@TempDir Path folder) throws IOException {
         try (ManualCluster cluster = new ManualCluster(folder, "2027-02-01T12:00:00Z", Map.of())) {
             long endNs = System.nanoTime() + LONGEST_LOAD.toNanos();
