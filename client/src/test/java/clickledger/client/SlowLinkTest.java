@@ -3,6 +3,7 @@ package clickledger.client;
 import static clickledger.client.StubNode.ALL_ACCEPTED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.client.Outcome.Status;
 import clickledger.client.StubNode.Answer;
@@ -15,7 +16,9 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -124,6 +127,68 @@ class SlowLinkTest {
             assertThat(last.body()).hasSize(700);
         } finally {
             busy.stop(0);
+        }
+    }
+
+    @Test
+    void aReadWhoseAnswerKeepsArrivingOutlastsItsTimeout() throws IOException {
+        HttpServer slow = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        slow.createContext("/v1", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            for (int piece = 0; piece < 1200; piece++) {
+                exchange.getResponseBody().write(' ');
+                exchange.getResponseBody().flush();
+                LockSupport.parkNanos(5_000_000);
+            }
+            exchange.close();
+        });
+        slow.start();
+        try (ClickLedgerClient client = ClickLedgerClient.to(
+                        "http://127.0.0.1:" + slow.getAddress().getPort())
+                .readTimeout(Duration.ofSeconds(5))
+                .open()) {
+            assertThat(client.request("GET", "/v1/lines.csv", null).body()).hasSize(1200);
+        } finally {
+            slow.stop(0);
+        }
+    }
+
+    /** As behind a firewall that has forgotten them. */
+    @Test
+    void oneSilentConnectionCostsOneTimeoutHoweverManyAreIdle() throws Exception {
+        CountDownLatch opened = new CountDownLatch(8);
+        Set<InetSocketAddress> forgotten = ConcurrentHashMap.newKeySet();
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        node.createContext("/v1", exchange -> {
+            if (opened.getCount() > 0) {
+                forgotten.add(exchange.getRemoteAddress());
+                opened.countDown();
+                while (opened.getCount() > 0) {
+                    LockSupport.parkNanos(1_000_000);
+                }
+            } else if (forgotten.contains(exchange.getRemoteAddress())) {
+                gate.join();
+            }
+            exchange.sendResponseHeaders(200, 2);
+            exchange.getResponseBody().write("{}".getBytes(UTF_8));
+            exchange.close();
+        });
+        node.start();
+        try (ClickLedgerClient client = ClickLedgerClient.to(
+                        "http://127.0.0.1:" + node.getAddress().getPort())
+                .readTimeout(Duration.ofSeconds(5))
+                .open()) {
+            Stream.generate(() -> client.getAsync("/v1/status"))
+                    .limit(8)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+
+            assertThatThrownBy(() -> client.get("/v1/status")).hasMessageContaining("did not answer");
+            assertThat(client.get("/v1/status")).isEmpty();
+        } finally {
+            gate.complete(ALL_ACCEPTED);
+            node.stop(0);
         }
     }
 

@@ -4,7 +4,7 @@ import { go } from "../lib/address.js";
 import { fill, h } from "../lib/dom.js";
 import { count, inCurrency, money } from "../lib/numbers.js";
 import { session } from "../lib/session.js";
-import { browserZone, formatDay, formatMinute, wallClock } from "../lib/time.js";
+import { formatDay, formatMinute, wallClock } from "../lib/time.js";
 import { badge, muted } from "../ui/parts.js";
 import { FONT_FAMILY, colour, drawRevised, drawUnknown } from "./marks.js";
 
@@ -93,7 +93,7 @@ export class Chart {
       padding: [20, 16, 0, 0],
       legend: { show: false },
       cursor: { y: false, points: { show: false }, drag: { x: false, y: false }, sync: { key: "dashboard" } },
-      tzDate: (ms) => uPlot.tzDate(new Date(ms), browserZone()),
+      tzDate: (ms) => new Date(wallClock(ms)),
       scales: {
         x: { range: () => [this.#slots[0]?.startMs ?? null, this.#slots.at(-1)?.endMs ?? null] },
         y: { range: (_plot, _min, max) => [0, max > 0 ? max * 1.08 : 1] },

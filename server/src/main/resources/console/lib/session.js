@@ -1,14 +1,14 @@
 // @ts-check
 import { get } from "./api.js";
 
-/** @type {{identity: Api.Identity, billing: Api.Billing} | undefined} */
+/** @type {{identity: Api.Identity, billing: Api.Billing, offsets: Api.Offset[]} | undefined} */
 let current;
 
 /** Learns who holds the token, and the cluster's billing settings, which never change. */
 export async function openSession() {
-  /** @type {[Api.Identity, Api.Status]} */
-  const [identity, status] = await Promise.all([get("/v1/whoami"), get("/v1/status")]);
-  current = { identity, billing: status.billing };
+  /** @type {[Api.Identity, Api.Status, {offsets: Api.Offset[]}]} */
+  const [identity, status, zone] = await Promise.all([get("/v1/whoami"), get("/v1/status"), get("/v1/zone")]);
+  current = { identity, billing: status.billing, offsets: zone.offsets };
 }
 
 export function session() {

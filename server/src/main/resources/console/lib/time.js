@@ -6,21 +6,13 @@ export const MINUTE_MS = 60_000;
 export const HOUR_MS = 60 * MINUTE_MS;
 export const DAY_MS = 24 * HOUR_MS;
 
-/** @type {Intl.DateTimeFormat | undefined} */
-let offsets;
-
-/** The billing zone as browsers know it. They take an offset only bare, and Java also as `UTC+08:00` or `Z`. */
-export function browserZone() {
-  return session()
-    .billing.zone.replace(/^(UTC?|GMT)(?=[+-])/, "")
-    .replace(/^(Z|UT)$/, "UTC");
-}
-
-/** @param {number} ms */
+/**
+ * By the rules that the cluster fixed at its creation. The browser's own may differ, or lack the zone.
+ * @param {number} ms
+ */
 function offsetMs(ms) {
-  offsets ??= new Intl.DateTimeFormat("en", { timeZone: browserZone(), timeZoneName: "longOffset" });
-  const [, sign = "+", hours = "0", minutes = "0"] = /GMT([+-])(\d\d):(\d\d)/.exec(offsets.format(ms)) ?? [];
-  return (sign === "-" ? -1 : 1) * (Number(hours) * HOUR_MS + Number(minutes) * MINUTE_MS);
+  const { offsets } = session();
+  return (offsets.findLast((offset) => offset.from_ms <= ms) ?? offsets[0]).offset_ms;
 }
 
 /** @param {number} ms */

@@ -13,6 +13,10 @@ declare namespace Api {
     role: Role;
     advertiser_id: string | null;
   }
+  interface Offset {
+    from_ms: number;
+    offset_ms: number;
+  }
   interface Billing {
     zone: string;
     grace_ms: number;

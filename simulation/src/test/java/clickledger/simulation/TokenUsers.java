@@ -5,6 +5,7 @@ import static clickledger.simulation.world.Invariant.TOKENS_HOLD;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.net.Transport;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Gives each node the shipping {@link TokenCache}, changes tokens as the routes do, and presents every token to every node. */
@@ -215,6 +217,14 @@ final class TokenUsers {
         @Override
         public long elapsedMs() {
             return machine.loop().elapsedMs();
+        }
+
+        @Override
+        public CompletableFuture<Done> blocking(Runnable work) {
+            return machine.loop().blocking(() -> {
+                work.run();
+                return Done.DONE;
+            });
         }
 
         @Override

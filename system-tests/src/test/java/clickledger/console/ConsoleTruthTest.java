@@ -195,6 +195,19 @@ class ConsoleTruthTest {
     }
 
     @Test
+    void timesFollowTheClustersZoneRulesAndNotTheBrowsers() {
+        browser.start(cluster.local().node(1).url());
+        browser.script("""
+                const real = fetch;
+                window.fetch = async (url, request) => !url.includes('/v1/zone') ? real(url, request)
+                    : Response.json({offsets: [{from_ms: 0, offset_ms: -4 * 3600000}]})""");
+        browser.signIn(cluster.node(1).token());
+        browser.sees("the billing zone");
+        browser.open("/advertisers/148?from=2027-11-09T10:00:00Z&to=2027-11-09T11:00:00Z");
+        browser.sees("2027-11-09 06:00");
+    }
+
+    @Test
     void aBillingZoneThatIsAnOffsetIsShown(@TempDir Path folder) throws IOException {
         try (ManualCluster eastern =
                 new ManualCluster(folder, "2027-02-01T12:00:00Z", Map.of("billing.zone", "UTC+8"))) {
@@ -202,7 +215,7 @@ class ConsoleTruthTest {
             browser.signIn(eastern.node(1).token());
             browser.sees("the billing zone");
             browser.open("/advertisers/17");
-            browser.sees("Gross clicks 0", "UTC+08:00");
+            browser.sees("Gross clicks 0", "2027-02-01 19:00", "UTC+08:00");
         }
     }
 

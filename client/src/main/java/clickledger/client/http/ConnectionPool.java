@@ -1,6 +1,7 @@
 package clickledger.client.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -122,6 +123,7 @@ final class ConnectionPool {
         private @Nullable InetAddress address;
         private @Nullable Exchange exchange;
         private @Nullable Future<?> timer;
+        private long ownHeardNs = System.nanoTime();
 
         void open(Exchange first) {
             connections.add(this);
@@ -141,7 +143,7 @@ final class ConnectionPool {
                     fail(failure);
                 } else if (connections.contains(this)) {
                     channel = opened.channel();
-                    opened.answerTo(this, () -> heardNs = System.nanoTime());
+                    opened.answerTo(this, () -> heardNs = ownHeardNs = System.nanoTime());
                     write(channel, first);
                 } else {
                     var _ = opened.channel().close();
@@ -152,14 +154,25 @@ final class ConnectionPool {
 
         void carry(Exchange next) {
             exchange = next;
-            long timeoutMs = next.request.timeout().toMillis();
-            timer = loop.schedule(() -> timeOut(timeoutMs), timeoutMs, MILLISECONDS);
+            timer = loop.schedule(
+                    () -> timeOut(next.request), next.request.timeout().toMillis(), MILLISECONDS);
             if (channel != null) {
                 write(channel, next);
             }
         }
 
-        private void timeOut(long timeoutMs) {
+        /** The answer to a read may be long, so there only silence counts. */
+        private void timeOut(ApiRequest request) {
+            long timeoutMs = request.timeout().toMillis();
+            long leftMs = timeoutMs - NANOSECONDS.toMillis(System.nanoTime() - ownHeardNs);
+            if (request.method().equals("GET") && leftMs > 0) {
+                timer = loop.schedule(() -> timeOut(request), leftMs, MILLISECONDS);
+                return;
+            }
+            // A firewall that has forgotten this one has forgotten them too, and each would cost a timeout.
+            while (!idle.isEmpty()) {
+                idle.remove().close();
+            }
             turnToAnotherAddress();
             fail(new NoAnswerException(url + " did not answer within " + timeoutMs + " ms"));
         }

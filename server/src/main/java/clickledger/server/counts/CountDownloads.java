@@ -11,7 +11,7 @@ import clickledger.server.http.NodeServices;
 import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import java.time.Instant;
-import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +69,7 @@ public final class CountDownloads {
     /** In UTC, a day that begins east of Greenwich would read as the day before. */
     private String inBillingZone(long timeMs) {
         return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(Instant.ofEpochMilli(timeMs)
-                .atZone(ZoneId.of(node.spec().calendar().zone())));
+                .atOffset(ZoneOffset.ofTotalSeconds(node.spec().calendar().offsetMs(timeMs) / 1000)));
     }
 
     private static byte[] header(String key) {

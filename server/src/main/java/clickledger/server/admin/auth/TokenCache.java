@@ -21,7 +21,6 @@ import clickledger.server.http.Authenticator;
 import clickledger.server.http.Caller;
 import clickledger.server.http.Problem;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -70,8 +69,8 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     private volatile long inTouchMs;
     private volatile Admin admin;
 
-    /** What the disk says. Used by the worker alone. */
-    private SeenTokens seen;
+    private final SeenTokensFile file;
+    private final long versionAtStart;
 
     /**
      * What it takes from the node's configuration.
@@ -84,11 +83,14 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         }
     }
 
-    /** One thread that may wait for the disk, and the monotonic clock. The seeded simulation brings its own. */
+    /** One thread that never waits, one for the disk, and the monotonic clock. The seeded simulation brings its own. */
     public interface Worker extends Executor {
         void schedule(long delayMs, Runnable task);
 
         long elapsedMs();
+
+        /** The future completes on the first thread. */
+        CompletableFuture<Done> blocking(Runnable work);
 
         void close();
     }
@@ -111,7 +113,9 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         adminHash = ByteBuffer.wrap(config.adminTokenSha256().clone());
         Optional<SeenTokens> saved = SeenTokens.read(config.folder());
         neverSeen = saved.isEmpty();
-        seen = saved.orElse(SeenTokens.UNKNOWN);
+        SeenTokens seen = saved.orElse(SeenTokens.UNKNOWN);
+        file = new SeenTokensFile(config.folder(), worker, seen);
+        versionAtStart = seen.version();
         admin = seen.admin();
     }
 
@@ -121,7 +125,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
             inTouchMs = worker.elapsedMs();
         }
         Futures.whenDone(
-                refresh().thenCompose(_ -> passOnAdminRevocation()).exceptionallyCompose(_ -> refreshFromAnyReplica()),
+                follow().thenCompose(_ -> passOnAdminRevocation()).exceptionallyCompose(_ -> refreshFromAnyReplica()),
                 (_, failure) -> {
                     if (failure != null) {
                         LOG.debug("the tokens can't be refreshed now", failure);
@@ -132,13 +136,18 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     /** Completes once the cache has every change that was committed before the call, and a restart would keep them. */
     public CompletableFuture<Done> refresh() {
+        return follow().thenComposeAsync(_ -> file.saved(), worker);
+    }
+
+    /** It doesn't wait for the disk, so one that hangs holds no revocation up. */
+    private CompletableFuture<Done> follow() {
         long startMs = worker.elapsedMs();
         return shards.callLeader(ShardId.CONTROL, new ReadChanges(version, true), TIMEOUT_MS)
                 .thenComposeAsync(
                         changes -> {
                             apply(changes, true);
                             if (changes.more()) {
-                                return refresh();
+                                return follow();
                             }
                             confirmedMs = startMs;
                             inTouchMs = worker.elapsedMs();
@@ -228,7 +237,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
                                 ShardId.CONTROL,
                                 new TokenRequests.Revoke(Token.ADMIN, "setting:admin.token", adminSha256()),
                                 TIMEOUT_MS)
-                        .thenCompose(_ -> refresh())
+                        .thenCompose(_ -> follow())
                 : CompletableFuture.completedFuture(Done.DONE);
     }
 
@@ -262,27 +271,10 @@ public final class TokenCache implements Authenticator, AutoCloseable {
             }
         }
         version = Math.max(version, changes.version());
-        if (loaded || (!changes.more() && (fromLeader || version >= seen.version()))) {
+        if (loaded || (!changes.more() && (fromLeader || version >= versionAtStart))) {
             admin = revokedNames.containsKey(adminHash) ? Admin.REVOKED : Admin.VALID;
             loaded = true;
-            remember(new SeenTokens(version, admin));
-        }
-    }
-
-    private void remember(SeenTokens now) {
-        if (now.equals(seen)) {
-            return;
-        }
-        try {
-            try {
-                now.write(config.folder());
-                seen = now;
-            } catch (IOException e) {
-                LOG.warn("cannot save which tokens are revoked, so a restart will need a quorum: {}", e.toString());
-                SeenTokens.forget(config.folder());
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            file.keep(new SeenTokens(version, admin));
         }
     }
 }

@@ -3,6 +3,7 @@ package clickledger.server.admin.health;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.PeriodStatus;
@@ -50,6 +51,8 @@ public final class ClusterRoutes {
             @Nullable NextSeal nextSeal,
             List<Node> nodes,
             List<Shard> shards) {}
+
+    record Zone(List<BillingCalendar.Offset> offsets) {}
 
     record Billing(String zone, long graceMs, String currency, int currencyDigits, LocalDate firstPeriod) {
         static Billing of(ClusterSpec spec) {
@@ -99,6 +102,14 @@ public final class ClusterRoutes {
                         .diagnoses()
                         .allow(Role.values())
                         .json(Status.class, _ -> Survey.progress(node, seals).thenApply(this::status)),
+                Route.get(
+                                "/v1/zone",
+                                "The billing zone's offsets from UTC, as they were fixed when the cluster was created")
+                        .allow(Role.values())
+                        .json(
+                                Zone.class,
+                                _ -> CompletableFuture.completedFuture(
+                                        new Zone(node.spec().calendar().offsets()))),
                 Route.get("/health/ready", "Whether this node should be sent requests")
                         .open()
                         .json(Readiness.class, _ -> CompletableFuture.completedFuture(readiness())),

@@ -51,6 +51,7 @@ class RolesTest {
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}/causes.csv: advertiser fraud finance operator
             GET /v1/explain: fraud finance operator
             GET /v1/status: ingest advertiser fraud finance operator
+            GET /v1/zone: ingest advertiser fraud finance operator
             GET /v1/whoami: ingest advertiser fraud finance operator
             POST /v1/clock: operator
             GET /v1/clock: operator

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.cluster.config.Member;
+import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
@@ -19,6 +21,7 @@ import clickledger.core.tokens.TokenRequests.ReadChanges;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.Problem;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -69,6 +72,12 @@ class TokenCacheTest {
         @Override
         public long elapsedMs() {
             return nowMs;
+        }
+
+        @Override
+        public CompletableFuture<Done> blocking(Runnable work) {
+            work.run();
+            return CompletableFuture.completedFuture(Done.DONE);
         }
 
         @Override
@@ -269,6 +278,37 @@ class TokenCacheTest {
         assertThat(cache.revokedName(SECRET)).isEqualTo("edge");
         assertThat(cache.revokedName(FakeCluster.ADMIN)).isEqualTo(Token.ADMIN);
         assertThat(cache.revokedName(Secrets.create())).isNull();
+    }
+
+    @Test
+    void aDiskThatHangsDelaysTheConfirmationButNoRevocation() throws IOException {
+        cache.close();
+        CompletableFuture<Void> disk = new CompletableFuture<>();
+        Disk real = new LocalDisk(configDir);
+        Disk hanging = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (cache.isLoaded()) {
+                        disk.join();
+                    }
+                    return method.invoke(real, arguments);
+                });
+        cache = new TokenCache(shards, List::of, new TokenCache.Config(hanging, new byte[32], false));
+        try {
+            leaderHas(token(null));
+            CompletableFuture<?> created = cache.refresh();
+            await().until(cache::isLoaded);
+            leaderHas(token(null), token(ACT));
+            CompletableFuture<?> revoked = cache.refresh();
+
+            await().until(() -> cache.revokedName(SECRET) != null);
+            assertThat(created).isNotDone();
+            assertThat(revoked).isNotDone();
+            disk.complete(null);
+            revoked.join();
+            assertThat(SeenTokens.read(real).orElseThrow().version()).isEqualTo(2);
+        } finally {
+            disk.complete(null);
+        }
     }
 
     @Test

@@ -1,0 +1,63 @@
+package clickledger.server.admin.auth;
+
+import clickledger.cluster.machine.Disk;
+import clickledger.core.replica.Done;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the newest {@link SeenTokens} on the disk, with one write at a time and one waiting. For the cache's worker alone. */
+final class SeenTokensFile {
+    private static final Logger LOG = LoggerFactory.getLogger(SeenTokensFile.class);
+
+    private final Disk folder;
+    private final TokenCache.Worker worker;
+    private CompletableFuture<Done> saved = CompletableFuture.completedFuture(Done.DONE);
+    private boolean waiting;
+    private SeenTokens wanted;
+    private volatile SeenTokens stored;
+
+    SeenTokensFile(Disk folder, TokenCache.Worker worker, SeenTokens stored) {
+        this.folder = folder;
+        this.worker = worker;
+        this.stored = stored;
+        wanted = stored;
+    }
+
+    /** After a write that failed, the next call tries again. */
+    void keep(SeenTokens now) {
+        wanted = now;
+        if (!waiting && !now.equals(stored)) {
+            waiting = true;
+            saved = saved.exceptionally(_ -> Done.DONE).thenCompose(_ -> {
+                waiting = false;
+                SeenTokens next = wanted;
+                return worker.blocking(() -> write(next));
+            });
+        }
+    }
+
+    /** Completes once a restart would undo nothing that was given to {@link #keep}. */
+    CompletableFuture<Done> saved() {
+        return saved;
+    }
+
+    private void write(SeenTokens next) {
+        if (next.equals(stored)) {
+            return;
+        }
+        try {
+            try {
+                next.write(folder);
+                stored = next;
+            } catch (IOException e) {
+                LOG.warn("cannot save which tokens are revoked, so a restart will need a quorum: {}", e.toString());
+                SeenTokens.forget(folder);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
