@@ -71,7 +71,7 @@ final class ModelRecount implements World.NodeService {
     @Override
     public CompletableFuture<?> answer(int node, Request<?> request) {
         return switch (request) {
-            case Recounting.Prepare _ -> CompletableFuture.completedFuture(Done.DONE);
+            case Recounting.Prepare _, Recounting.Forget _ -> CompletableFuture.completedFuture(Done.DONE);
             case Recounting.Recount(ShardId shard, int period) ->
                 billed(node, shard, period).thenApply(billed -> new Recounting.Progress(result(billed, period)));
             case Recounting.RecountBuckets(ShardId shard, Sealing.SumBuckets sum) ->

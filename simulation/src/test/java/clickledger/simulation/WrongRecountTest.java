@@ -6,7 +6,9 @@ import clickledger.cluster.host.HostReport;
 import clickledger.core.replica.Derived;
 import clickledger.core.sealing.Recounting;
 import clickledger.simulation.world.World;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,8 +21,13 @@ class WrongRecountTest {
         Schedule schedule = new Schedule(wrongNode, Setup.small(16, true, 200), real -> real);
         World world = schedule.world();
         ModelRecount right = new ModelRecount(world, new ArchiveRows());
-        world.serveNodeRequests((node, request) ->
-                right.answer(node, request).thenApply(answer -> node == wrongNode ? withoutRows(answer) : answer));
+        Set<Integer> toldToForget = new HashSet<>();
+        world.serveNodeRequests((node, request) -> {
+            if (request instanceof Recounting.Forget) {
+                toldToForget.add(node);
+            }
+            return right.answer(node, request).thenApply(answer -> node == wrongNode ? withoutRows(answer) : answer);
+        });
         for (int step = 0; step < 10; step++) {
             schedule.sendThenSkip(20, 6 * 3_600_000);
         }
@@ -31,6 +38,7 @@ class WrongRecountTest {
                 .flatMap(node -> node.report().mends())
                 .map(HostReport.Mended::kind)
                 .contains(Derived.RECOUNT.label(), Derived.COUNTS.label());
+        assertThat(toldToForget).containsExactly(wrongNode);
     }
 
     private static Object withoutRows(Object answer) {

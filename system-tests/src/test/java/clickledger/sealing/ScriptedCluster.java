@@ -95,7 +95,7 @@ class ScriptedCluster implements ReplicaContext, Shards {
         Amounts recounted = clicks(recountedClicks[node]);
         Amounts billed = clicks(ledgerClicks[node] + adjustedClicks);
         return switch (request) {
-            case AdvanceClock _, Recounting.Prepare _ -> Done.DONE;
+            case AdvanceClock _, Recounting.Prepare _, Recounting.Forget _ -> Done.DONE;
             case Recounting.Recount _ ->
                 new Recounting.Progress(new Recounting.Result(
                         partition(recounted),

@@ -13,11 +13,13 @@ import clickledger.core.ledger.WindowKey;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.Derived;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Differences.Sides;
 import clickledger.core.sealing.Recounting.Result;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -51,6 +53,11 @@ final class Adjuster {
     private final List<Recounter> secondOpinions;
     private final LedgerPairs pairs;
 
+    /** The recounts that another node's contradicted. */
+    private final Set<Opinion> disputed = new LinkedHashSet<>();
+
+    private record Opinion(ShardId shard, int node, Set<PartitionSum> figures) {}
+
     /** A scan of a large period takes minutes, but a lost message shouldn't: it doubles whenever it runs out. */
     private long timeoutMs = FIRST_TIMEOUT_MS;
 
@@ -70,6 +77,19 @@ final class Adjuster {
                 .toList();
         PartitionSums compared = billed.get(ledger.index());
         return confirmRecounts(recounts).thenCompose(_ -> descend(ledger, partitions, compared));
+    }
+
+    /** The ledger agrees with these recounts, so a node that gave another has erred, and must not build on that. */
+    void overruleAllBut(List<Result> right) {
+        for (Opinion opinion : disputed) {
+            if (context.formatVersion() >= 2
+                    && !opinion.figures()
+                            .equals(figures(right.get(opinion.shard().index())))) {
+                Futures.mayBeRefused(context.shards()
+                        .callNode(opinion.node(), new Recounting.Forget(opinion.shard()), FIRST_TIMEOUT_MS));
+            }
+        }
+        disputed.clear();
     }
 
     private CompletableFuture<Adjusted> descend(ShardId ledger, List<Integer> partitions, PartitionSums compared) {
@@ -95,6 +115,8 @@ final class Adjuster {
                             if (!figures(again).equals(figures(result))) {
                                 Recounter first = recounters.get(second.shard().index());
                                 String nodes = first.node() + " and " + second.node();
+                                disputed.add(new Opinion(first.shard(), first.node(), figures(result)));
+                                disputed.add(new Opinion(second.shard(), second.node(), figures(again)));
                                 first.moveOn();
                                 second.moveOn();
                                 context.mended(

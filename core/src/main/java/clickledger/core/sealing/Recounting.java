@@ -29,6 +29,10 @@ public final class Recounting {
     @Format("recount.run")
     public record Recount(ShardId shard, int period) implements Request<Progress> {}
 
+    /** Others have overruled the node's recount, so it drops that and its indexes of old rows, which may be the cause. */
+    @Format(value = "recount.forget", since = 2)
+    public record Forget(ShardId shard) implements Request<Done> {}
+
     /** Without a result, the recount is still running. */
     @Format("recount.progress")
     public record Progress(@Nullable Result result) {}

@@ -120,6 +120,7 @@ final class Sealer {
                         Refusal.Code.CONFLICT, "comparing again, after " + differing.size() + " partitions differed");
             });
         }
+        adjuster.overruleAllBut(recounts);
         return each(
                         recounters,
                         recounter -> recounter.keepCarried(

@@ -97,6 +97,7 @@ public final class RecountService implements AutoCloseable {
                 config.spec(), archives, limits, config.dataDir().resolve("recount"));
         transport.serve(Prepare.class, (_, request) -> service.prepare(request));
         transport.serve(Recount.class, (_, request) -> service.recount(request));
+        transport.serve(Recounting.Forget.class, (_, request) -> service.forget(request));
         transport.serve(RecountBuckets.class, (_, request) -> service.buckets(request));
         transport.serve(RecountWindows.class, (_, request) -> service.windows(request));
         transport.serve(Judged.ListDuplicates.class, (_, request) -> service.duplicates(request));
@@ -122,6 +123,17 @@ public final class RecountService implements AutoCloseable {
                     }
                     return progress;
                 });
+    }
+
+    /** An index's name doesn't tell its shard, so all of them go. */
+    public synchronized CompletableFuture<Done> forget(Recounting.Forget request) {
+        LOG.warn("Other nodes have overruled this one's recount of {}, so its indexes are made again", request.shard());
+        jobs.keySet().removeIf(job -> job.shard().equals(request.shard()));
+        return worker.submit(() -> {
+            discard(request.shard());
+            Scratch.delete(scratch.resolve(ShardRecount.INDEXES));
+            return Done.DONE;
+        });
     }
 
     public CompletableFuture<Recounting.Buckets> buckets(RecountBuckets request) {

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 /** One shard's recount of one period, in the cluster's terms. The recount module knows none of them. */
 final class ShardRecount implements AutoCloseable {
     private static final long MINUTE_MS = 60_000;
-    private static final String INDEXES = "index";
+    static final String INDEXES = "index";
 
     private final ShardId id;
     private final LocalArchives archives;

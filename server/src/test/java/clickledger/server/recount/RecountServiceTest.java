@@ -74,15 +74,14 @@ class RecountServiceTest {
     private volatile long archivedThroughMs = CUT_MS;
     private DiskFileStore store;
     private RecountService service;
+    private Path scratch;
 
     @BeforeEach
     void start(@TempDir Path folder) {
         store = new DiskFileStore(folder.resolve("archive"));
+        scratch = folder.resolve("scratch");
         service = new RecountService(
-                spec(START_MS - 2000 * DAY_MS, 0),
-                new Archives(),
-                new Limits(1, 1 << 28, 1 << 28),
-                folder.resolve("scratch"));
+                spec(START_MS - 2000 * DAY_MS, 0), new Archives(), new Limits(1, 1 << 28, 1 << 28), scratch);
     }
 
     @AfterEach
@@ -141,6 +140,22 @@ class RecountServiceTest {
                 .isEmpty();
         assertThat(result.archive().cutPosition()).isEqualTo(3);
         assertThat(result.archive().attempts()).containsExactly(new Seal.Segments(1, 2));
+    }
+
+    @Test
+    void anOverruledNodeDropsItsIndexesAndCountsAgain() throws IOException {
+        archive("a", 1, START_MS);
+        Path index = Files.createDirectories(scratch.resolve("index")).resolve("wrong.index");
+        Files.write(index, new byte[] {1});
+        Recounting.Result before = result();
+
+        service.forget(new Recounting.Forget(SHARD)).join();
+        AtomicInteger reads = new AtomicInteger();
+        onOpen = _ -> reads.incrementAndGet();
+
+        assertThat(index).doesNotExist();
+        assertThat(result()).isEqualTo(before).isNotSameAs(before);
+        assertThat(reads).hasPositiveValue();
     }
 
     @Test
