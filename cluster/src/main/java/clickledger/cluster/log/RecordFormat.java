@@ -136,13 +136,29 @@ final class RecordFormat {
 
     static boolean isSound(byte[] bytes, int start) {
         long end = end(bytes, start);
-        if (end > bytes.length || bytes[(int) end - 1] != LAST_BYTE) {
+        return end <= bytes.length && bytes[(int) end - 1] == LAST_BYTE && checksumError(bytes, start) == 0;
+    }
+
+    /** Whether the record has its tail, and one more sector of zeros than that counts. */
+    static boolean lacksOneSector(byte[] file, int start) {
+        long end = end(file, start);
+        if (end > file.length || file[(int) end - 1] != LAST_BYTE) {
             return false;
         }
-        int checksum = (int) end - Integer.BYTES - 1;
+        int tail = (int) end - TAIL_BYTES;
+        return ~ByteBuffer.wrap(file).getInt(tail) + 1 == zeroSectors(start, tail - start, at -> file[start + at]);
+    }
+
+    static int checksumOffset(byte[] bytes, int start) {
+        return (int) end(bytes, start) - Integer.BYTES - 1;
+    }
+
+    /** The bits in which the stored checksum differs from that of the bytes before it. */
+    static int checksumError(byte[] bytes, int start) {
+        int checksum = checksumOffset(bytes, start);
         CRC32C crc = new CRC32C();
         crc.update(bytes, start, checksum - start);
-        return (int) crc.getValue() == ByteBuffer.wrap(bytes).getInt(checksum);
+        return (int) crc.getValue() ^ ByteBuffer.wrap(bytes).getInt(checksum);
     }
 
     /**

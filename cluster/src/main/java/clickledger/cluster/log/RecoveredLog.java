@@ -8,7 +8,10 @@ import clickledger.raft.MemberId;
 import clickledger.raft.Stored;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +29,9 @@ public final class RecoveredLog {
 
     /** The unbroken run of entries that ends the log. */
     private final List<Entry> entries = new ArrayList<>();
+
+    /** What {@link #sync} is to write back. */
+    private final Map<Segment, LoneBit> lostBits = new LinkedHashMap<>();
 
     /** The last segment, if a crash came before its first record was durable. */
     private @Nullable Segment unbegun;
@@ -89,6 +95,14 @@ public final class RecoveredLog {
         if (unbegun != null) {
             disk.delete(unbegun.path());
         }
+        for (Map.Entry<Segment, LoneBit> lost : lostBits.entrySet()) {
+            String path = lost.getKey().path();
+            LOG.warn("{} has lost a bit at byte {}, which is put back", disk.describe(path), lost.getValue().offset());
+            try (Disk.Overwriter file = disk.overwrite(path)) {
+                file.write(lost.getValue().offset(), new byte[] {lost.getValue().value()});
+                file.sync();
+            }
+        }
         disk.sync(
                 state.segments.isEmpty()
                         ? folder.originPath()
@@ -104,6 +118,13 @@ public final class RecoveredLog {
             throws IOException {
         byte[] file = segment.readAll();
         SegmentScan scan = SegmentScan.of(file);
+        Optional<LoneBit> lost =
+                scan.tail() == SegmentScan.Tail.UNFINISHED ? LoneBit.lostBy(file, scan.soundBytes(file)) : Optional.empty();
+        if (lost.isPresent()) {
+            file[lost.get().offset()] = lost.get().value();
+            lostBits.put(segment, lost.get());
+            scan = SegmentScan.of(file);
+        }
         boolean damaged = scan.tail() == SegmentScan.Tail.DAMAGED;
         if (scan.starts().isEmpty()) {
             if (damaged || !last) {

@@ -62,6 +62,11 @@ public record SegmentScan(List<Integer> starts, Tail tail) {
         return new SegmentScan(starts, Tail.CLEAN);
     }
 
+    /** Where the first record that is not sound begins, in a file of {@link RecordFormat}. */
+    int soundBytes(byte[] file) {
+        return starts.isEmpty() ? 0 : (int) RecordFormat.end(file, starts.getLast());
+    }
+
     /** A wrong length can make a whole record seem to run on into the zeros, and a wrong tail can disown its own. Undoing the flip shows it. */
     private static boolean hasFlippedFrame(byte[] file, int start, Framing framing) {
         byte[] trial = Arrays.copyOfRange(file, start, file.length);
@@ -94,7 +99,7 @@ public record SegmentScan(List<Integer> starts, Tail tail) {
         return false;
     }
 
-    private static boolean isZeros(byte[] file, int from, int to) {
+    static boolean isZeros(byte[] file, int from, int to) {
         for (int at = from; at < to; at++) {
             if (file[at] != 0) {
                 return false;

@@ -257,6 +257,30 @@ class PhysicalLogTest {
     }
 
     @Test
+    void aRecordThatHasLostTheOnlyBitOfASectorIsKeptAndPutRight() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        String path = "log/log_inprogress_1";
+        SimulatedDisk blank = disk.copy();
+        for (int run = 0; run < 200; run++) {
+            disk.putBack(blank);
+            byte[] payload = new byte[random.nextInt(3, 9) * Disk.SECTOR_BYTES];
+            int inPayload = random.nextInt(Disk.SECTOR_BYTES, payload.length - Disk.SECTOR_BYTES);
+            int bit = random.nextInt(Byte.SIZE);
+            payload[inPayload] = (byte) (1 << bit);
+            TestLog log = open();
+            log.append(0, new Entry.Command(1, new LogPayload(payload)));
+            byte[] sound = disk.peek(path);
+            int start = SegmentScan.of(sound).starts().getLast();
+            disk.flipBit(path, start + RecordFormat.PAYLOAD_OFFSET + inPayload, bit);
+
+            assertThat(open().log.runs().covers(log.mark)).isTrue();
+
+            disk.cutPower();
+            assertThat(disk.peek(path)).isEqualTo(sound);
+        }
+    }
+
+    @Test
     void everyCutOfTheLastSegmentIsAnUnfinishedWriteThatMissesTheMark() throws IOException {
         TestLog log = filled();
         SimulatedDisk whole = disk.copy();
