@@ -161,6 +161,10 @@ final class Census {
                     // A newer checkpoint may have retired it meanwhile.
                     if (absent.isEmpty() || !isListed(listed)) {
                         if (incomplete.remove(listed) != null) {
+                            if (!absent.isEmpty()) {
+                                // A new part may name the same file.
+                                unseen.addAll(folder.listedFiles());
+                            }
                             report();
                         }
                         return List.of();

@@ -233,7 +233,7 @@ final class ReplicaScrub {
 
     private CompletableFuture<Done> repair(NamedFile named, boolean mayStop) {
         if (!isNeeded(named)) {
-            return forget(named);
+            return follow(named);
         }
         return subject.copyAgain(named.file())
                 .handle((copied, failure) -> {
@@ -242,7 +242,22 @@ final class ReplicaScrub {
                     }
                     return failure == null && copied;
                 })
-                .thenCompose(copied -> copied || !isNeeded(named) ? forget(named) : remember(named, mayStop));
+                .thenCompose(copied -> copied ? forget(named) : isNeeded(named) ? remember(named, mayStop) : follow(named));
+    }
+
+    /** The checkpoint no longer lists it in the same way. It may still need it, as when a day's files go into a part. */
+    private CompletableFuture<Done> follow(NamedFile named) {
+        if (subject.hasEnded()) {
+            return Steps.done();
+        }
+        return subject.blocking(() -> NamedFile.find(store, folder.listedFiles(), named.file().name()))
+                .thenCompose(found -> {
+                    if (found.isEmpty() || !found.get().file().equals(named.file())) {
+                        return forget(named);
+                    }
+                    return repair(found.get(), false)
+                            .thenCompose(_ -> found.get().equals(named) ? Steps.done() : forget(named));
+                });
     }
 
     private CompletableFuture<Done> remember(NamedFile named, boolean mayStop) {
