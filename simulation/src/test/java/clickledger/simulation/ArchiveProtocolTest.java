@@ -335,7 +335,7 @@ class ArchiveProtocolTest {
         FileRef file = carriedBy(writer);
         cannotFetch.add(late.node().id());
         inspector.ask(SHARD, keep(file, writer));
-        late.node().expectDiskErrors();
+        late.node().expectDamagedFiles();
         late.node().crash();
         late.node().start();
 

@@ -1,6 +1,5 @@
 package clickledger.simulation;
 
-import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
@@ -15,7 +14,6 @@ import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +32,7 @@ final class DiskFaults {
     private static final String LOG_FILES = ".*/log/.*";
 
     private static final long STATUS_POLL_MS = 50;
+    private static final long MENDED_POLL_MS = 1000;
 
     private final World world;
     private final Scheduler scheduler;
@@ -72,13 +70,21 @@ final class DiskFaults {
                 this::putBackOldMachine,
                 this::mountLate,
                 this::mountAllLate,
-                this::changeColdDisk,
                 this::flipBit,
                 this::failReads,
                 this::failReadsInPlace,
                 this::failAllReadsForAWhile,
                 this::fill,
                 this::falter);
+    }
+
+    /** Ends a node's excuses once its disk is sound again. */
+    void watch() {
+        scheduler.after(MENDED_POLL_MS, () -> {
+            var _ = isOver();
+            world.nodes().stream().filter(node -> !unsound.containsKey(node)).forEach(Node::endExcusesIfMended);
+            watch();
+        });
     }
 
     void heal() {
@@ -216,7 +222,7 @@ final class DiskFaults {
     }
 
     /** It gets an empty one, or a part of the old one's files. As an operator does, the next fault waits only for the status. */
-    private void changeColdDisk(Node node) {
+    void changeColdDisk(Node node) {
         List<Member> replicas =
                 world.groups().stream().map(group -> group.on(node.id())).toList();
         if (!mayHarm(node)
@@ -264,21 +270,7 @@ final class DiskFaults {
     }
 
     private void flipBit(Node node) {
-        damage(node, victims(node), path -> {
-            byte[] sound = node.dataDisk().peek(path);
-            node.dataDisk().flipBit(path);
-            byte[] flipped = node.dataDisk().peek(path);
-            if (isInZeroSector(flipped, Arrays.mismatch(sound, flipped))) {
-                // It was the only bit of its sector, so a torn write would leave the very same bytes.
-                node.promises().mayLoseTail(path);
-            }
-        });
-    }
-
-    private static boolean isInZeroSector(byte[] file, int offset) {
-        int from = offset - offset % Disk.SECTOR_BYTES;
-        return IntStream.range(from, Math.min(from + Disk.SECTOR_BYTES, file.length))
-                .allMatch(at -> file[at] == 0);
+        damage(node, victims(node), node.dataDisk()::flipBit);
     }
 
     private void failReads(Node node) {
@@ -336,7 +328,7 @@ final class DiskFaults {
         }
         node.trace("has " + paths + " damaged");
         node.expectDamage();
-        // A carried file is needed only once a checkpoint names it.
+        // A carried file is needed only once a checkpoint names it, and is then awaited with that.
         Map<String, byte[]> archive = paths.stream()
                 .filter(path -> path.endsWith(".parquet") && !path.contains("_carried-"))
                 .collect(Collectors.toMap(path -> path, node.dataDisk()::peek));

@@ -14,10 +14,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Strikes at random. Each schedule draws its own mix, since rare bugs need some faults without the others. */
 final class Faults {
     private static final long DAY_MS = 86_400_000;
+    private static final int SICKNESS_RARITY = 5;
     private static final long[] SKEWS_MS = {900, -900, 5000, -5000, 172_800_000, -172_800_000};
     private static final List<String> STEPS = List.of(
             "writes",
@@ -38,6 +40,10 @@ final class Faults {
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final List<Runnable> mix = new ArrayList<>();
+
+    /** Those of a node that answers and is of no use. They strike beside the others, and so take none of their turns. */
+    private final List<Runnable> sicknesses = new ArrayList<>();
+
     private DiskFaults disks;
     private boolean moving;
 
@@ -66,8 +72,6 @@ final class Faults {
                 this::pause,
                 this::isolate,
                 this::cutOneWay,
-                this::silenceDataLanes,
-                this::stickLoop,
                 this::changeLeader,
                 this::cutAtRandom,
                 this::skewClock,
@@ -90,7 +94,13 @@ final class Faults {
                 .forEach(fault -> mix.add(() -> fault.accept(anyNode())));
         world.network().setTrouble(few && scheduler.chance(0.5) ? 0 : pick(List.of(0.0, 0.002, 0.02, 0.1)));
         usualLengthMs = pick(List.of(2500, 2500, 500));
-        strike(pick(List.of(600, 2000, 5000)));
+        int longestGapMs = pick(List.of(600, 2000, 5000));
+        Stream.<Runnable>of(this::silenceDataLanes, this::stickLoop, () -> disks.changeColdDisk(anyNode()))
+                .filter(_ -> scheduler.chance(few ? 0.12 : 0.35))
+                .forEach(sicknesses::add);
+        strike(mix, longestGapMs);
+        strike(sicknesses, SICKNESS_RARITY * longestGapMs);
+        disks.watch();
         double afterEvents = pick(List.of(0.0, 0.0, 0.03, 0.1));
         world.onEvent(where -> {
             if (scheduler.chance(afterEvents)) {
@@ -133,11 +143,11 @@ final class Faults {
         }
     }
 
-    private void strike(int longestGapMs) {
+    private void strike(List<Runnable> kinds, int longestGapMs) {
         scheduler.after(random.nextInt(longestGapMs), () -> {
-            if (!healed && !mix.isEmpty()) {
-                pick(mix).run();
-                strike(longestGapMs);
+            if (!healed && !kinds.isEmpty()) {
+                pick(kinds).run();
+                strike(kinds, longestGapMs);
             }
         });
     }
@@ -146,6 +156,9 @@ final class Faults {
         if (!healed && !mix.isEmpty()) {
             scene = world.node(where.id());
             pick(mix).run();
+            if (!sicknesses.isEmpty() && scheduler.chance(1.0 / SICKNESS_RARITY)) {
+                pick(sicknesses).run();
+            }
             scene = null;
         }
     }

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 class NinetyDaysTest {
     private static final int DAYS = 90;
     private static final int FIRST_FLAT_DAY = 65;
+    private static final int OLD_DAYS = 24;
+    private static final int SAMPLED_DAYS = 8;
     private static final int REQUESTS_A_DAY = 6;
     private static final int SEGMENT_ROWS = 4;
 
@@ -52,7 +54,7 @@ class NinetyDaysTest {
         assertThat(disk.files().list())
                 .filteredOn(name -> name.contains("_carried-"))
                 .hasSize(DAYS);
-        assertAStartDoesNotWaitForEveryOldDay(
+        assertAStartLeavesOldDaysToTheScrubber(
                 world.group(ShardId.click(0)).members().getFirst(), world);
         assertThat(schedule.audit(schedule.sealAll()).seals()).isGreaterThan(DAYS);
         assertThat(world.group(ShardId.click(0))
@@ -62,21 +64,34 @@ class NinetyDaysTest {
                         .report()
                         .mends())
                 .map(mend -> mend.count() + " " + mend.kind())
-                .containsExactly("1 damaged_file");
+                .containsExactly(OLD_DAYS + " damaged_file");
     }
 
-    private static void assertAStartDoesNotWaitForEveryOldDay(Member member, World world) {
-        String unsampled = member.shard() + "/files/"
-                + member.disk().files().listWorkingFiles("manifest-").get(1);
+    /** It damages each old day in turn. A start may look at a few, to see whether the cold disk is there. */
+    private static void assertAStartLeavesOldDaysToTheScrubber(Member member, World world) {
+        List<String> old = member.disk().files().listWorkingFiles("manifest-").subList(0, OLD_DAYS);
+        List<String> seen = new ArrayList<>();
+        for (String manifest : old.reversed()) {
+            if (isMendedByTheStart(member.shard() + "/files/" + manifest, member, world)) {
+                seen.add(manifest);
+            }
+        }
+        assertThat(seen).contains(old.getFirst()).hasSizeLessThanOrEqualTo(SAMPLED_DAYS);
+    }
+
+    private static boolean isMendedByTheStart(String path, Member member, World world) {
         SimulatedDisk disk = member.node().dataDisk();
-        byte[] sound = disk.peek(unsampled).clone();
+        byte[] sound = disk.peek(path).clone();
         member.node().crash();
         member.node().expectDamagedFiles();
-        disk.flipBit(unsampled);
+        disk.flipBit(path);
         member.node().start();
         assertThat(world.scheduler().runUntil(member::serving, 60_000)).isTrue();
-        assertThat(disk.peek(unsampled)).isNotEqualTo(sound);
-        assertThat(world.scheduler().runUntil(() -> Arrays.equals(disk.peek(unsampled), sound), 120_000))
+        boolean mended = Arrays.equals(disk.peek(path), sound);
+        assertThat(world.scheduler().runUntil(() -> Arrays.equals(disk.peek(path), sound), 120_000))
                 .isTrue();
+        // The next crash must not come before the mend is noted.
+        world.scheduler().runFor(1000);
+        return mended;
     }
 }

@@ -10,6 +10,8 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
+import clickledger.simulation.world.Group;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.testkit.BorderTraffic;
@@ -172,6 +174,7 @@ final class Schedule {
         new LedgerAudit(inspector, readers, truths).run(miscounting);
         new StoryAudit(inspector).run(truths, endMs, StoryAudit.STORIES_A_SHARD);
         new MendAudit(inspector).run();
+        awaitWholeCheckpoints();
         long adjustments = auditSeals(truths, endMs);
         int seals = lastPeriod - world.spec().firstPeriod() + 1;
         return new Outcome(
@@ -190,6 +193,22 @@ final class Schedule {
                 period++) {
             new ChainAudit(inspector)
                     .check(inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal());
+        }
+    }
+
+    /** A carried file may have been damaged before a checkpoint named it, so that no fault waited for its repair. */
+    private void awaitWholeCheckpoints() {
+        long deadlineMs = scheduler.nowMs() + Inspector.PATIENCE_MS;
+        for (Group group : world.groups()) {
+            for (Member member : group.members()) {
+                while (member.disk().checkpoint() != null && !member.disk().isWhole()) {
+                    scheduler.check(
+                            scheduler.nowMs() < deadlineMs,
+                            LIVE_AFTER_HEALING,
+                            () -> "node " + member.node().id() + " never gets all files of " + group.shard());
+                    scheduler.runFor(200);
+                }
+            }
         }
     }
 

@@ -119,7 +119,7 @@ final class TokenUsers {
                 shards,
                 List::of,
                 new TokenCache.Config(machine.config(), Secrets.sha256(ADMIN_SECRET), false),
-                new OnNodeLoop(machine));
+                new OnNodeLoop(machine, scheduler));
         transport.serve(TokenCache.Refresh.class, (_, _) -> cache.refresh());
         Holder holder = holders.computeIfAbsent(node.configDisk(), _ -> new Holder());
         holder.cache = cache;
@@ -203,7 +203,7 @@ final class TokenUsers {
         return HexFormat.of().formatHex(Secrets.sha256(secretOf(name)));
     }
 
-    private record OnNodeLoop(Machine machine) implements TokenCache.Worker {
+    private record OnNodeLoop(Machine machine, Scheduler scheduler) implements TokenCache.Worker {
         @Override
         public void execute(Runnable task) {
             machine.loop().execute(task);
@@ -214,9 +214,10 @@ final class TokenUsers {
             machine.loop().schedule(delayMs, task);
         }
 
+        /** It takes no part in the skipping of days, in which nothing polls: each skip would look like hours of being cut off. */
         @Override
         public long elapsedMs() {
-            return machine.loop().elapsedMs();
+            return scheduler.nowMs();
         }
 
         @Override

@@ -242,7 +242,8 @@ final class ReplicaScrub {
                     }
                     return failure == null && copied;
                 })
-                .thenCompose(copied -> copied ? forget(named) : isNeeded(named) ? remember(named, mayStop) : follow(named));
+                .thenCompose(
+                        copied -> copied ? forget(named) : isNeeded(named) ? remember(named, mayStop) : follow(named));
     }
 
     /** The checkpoint no longer lists it in the same way. It may still need it, as when a day's files go into a part. */
@@ -250,7 +251,8 @@ final class ReplicaScrub {
         if (subject.hasEnded()) {
             return Steps.done();
         }
-        return subject.blocking(() -> NamedFile.find(store, folder.listedFiles(), named.file().name()))
+        return subject.blocking(() ->
+                        NamedFile.find(store, folder.listedFiles(), named.file().name()))
                 .thenCompose(found -> {
                     if (found.isEmpty() || !found.get().file().equals(named.file())) {
                         return forget(named);

@@ -23,7 +23,9 @@ record LoneBit(int offset, byte value) {
             for (int bit = Byte.SIZE - 1; bit >= 0; bit--) {
                 effect = (effect >>> 1) ^ (-(effect & 1) & POLYNOMIAL);
                 if (effect == error) {
-                    return isInZeroSector(file, at) ? Optional.of(new LoneBit(at, (byte) (1 << bit))) : Optional.empty();
+                    return isInZeroSector(file, at)
+                            ? Optional.of(new LoneBit(at, (byte) (1 << bit)))
+                            : Optional.empty();
                 }
             }
         }

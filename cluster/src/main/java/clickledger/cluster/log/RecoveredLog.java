@@ -97,7 +97,10 @@ public final class RecoveredLog {
         }
         for (Map.Entry<Segment, LoneBit> lost : lostBits.entrySet()) {
             String path = lost.getKey().path();
-            LOG.warn("{} has lost a bit at byte {}, which is put back", disk.describe(path), lost.getValue().offset());
+            LOG.warn(
+                    "{} has lost a bit at byte {}, which is put back",
+                    disk.describe(path),
+                    lost.getValue().offset());
             try (Disk.Overwriter file = disk.overwrite(path)) {
                 file.write(lost.getValue().offset(), new byte[] {lost.getValue().value()});
                 file.sync();
@@ -118,8 +121,9 @@ public final class RecoveredLog {
             throws IOException {
         byte[] file = segment.readAll();
         SegmentScan scan = SegmentScan.of(file);
-        Optional<LoneBit> lost =
-                scan.tail() == SegmentScan.Tail.UNFINISHED ? LoneBit.lostBy(file, scan.soundBytes(file)) : Optional.empty();
+        Optional<LoneBit> lost = scan.tail() == SegmentScan.Tail.UNFINISHED
+                ? LoneBit.lostBy(file, scan.soundBytes(file))
+                : Optional.empty();
         if (lost.isPresent()) {
             file[lost.get().offset()] = lost.get().value();
             lostBits.put(segment, lost.get());

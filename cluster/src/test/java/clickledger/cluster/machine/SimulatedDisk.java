@@ -28,6 +28,8 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
+    private static final String PASSING_ERROR = "Too many open files";
+    private static final String NO_ROOM = "No space left on device";
     private static final long FREE_BYTES = 1L << 40;
 
     private final RandomGenerator random;
@@ -136,6 +138,18 @@ public final class SimulatedDisk implements Disk {
             used--;
         }
         file.flipBit(random.nextInt(used), random.nextInt(Byte.SIZE));
+    }
+
+    /** Whether a full or faltering disk threw this very exception. */
+    public static boolean isRefusal(Throwable thrown) {
+        return thrown instanceof IOException
+                && (PASSING_ERROR.equals(thrown.getMessage()) || NO_ROOM.equals(thrown.getMessage()));
+    }
+
+    public boolean holdsHarmedFile() {
+        return files.values().stream()
+                .anyMatch(file ->
+                        file.flipped || file.unreadable || file.unreadableAt != null || file.dangling || file.hanging);
     }
 
     /** One of the files with some content whose whole path matches. */
@@ -408,14 +422,14 @@ public final class SimulatedDisk implements Disk {
     public void mayFail() throws IOException {
         requirePower();
         if (happens(passingErrorRate)) {
-            throw new IOException("Too many open files");
+            throw new IOException(PASSING_ERROR);
         }
     }
 
     private void requireRoom() throws IOException {
         requirePower();
         if (freeBytes == 0) {
-            throw new IOException("No space left on device");
+            throw new IOException(NO_ROOM);
         }
     }
 

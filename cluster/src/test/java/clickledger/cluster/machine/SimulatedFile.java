@@ -17,6 +17,7 @@ final class SimulatedFile {
     boolean dangling;
 
     boolean unvouched;
+    boolean flipped;
 
     /** Whether it is a link into a cold disk that doesn't answer. */
     boolean hanging;
@@ -50,6 +51,7 @@ final class SimulatedFile {
         copy.size = size;
         copy.dangling = dangling;
         copy.unvouched = unvouched;
+        copy.flipped = flipped;
         copy.sync();
         copy.shared = true;
         shared = true;
@@ -80,6 +82,7 @@ final class SimulatedFile {
 
     void flipBit(int offset, int bit) {
         resize(size);
+        flipped = true;
         bytes[offset] ^= (byte) (1 << bit);
     }
 

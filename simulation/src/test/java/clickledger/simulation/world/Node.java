@@ -14,10 +14,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** One machine: its disks, its clock, and the program that runs on it. */
 public final class Node {
@@ -30,6 +32,8 @@ public final class Node {
 
     /** A log so short that a replica which was away for a moment must copy a checkpoint, or one that never is trimmed. */
     private static final List<String> LOG_KEEPS = List.of("8k", "8k", "64k", "1g");
+
+    private static final long LAST_ERRORS_MS = 2000;
 
     private final World world;
     private final Scheduler scheduler;
@@ -50,6 +54,7 @@ public final class Node {
     private boolean diskSlow;
     private boolean badDisk;
     private boolean damaged;
+    private boolean unmended;
     private boolean intact = true;
     private double faltering;
     private long skewMs;
@@ -87,6 +92,21 @@ public final class Node {
                 && world.groups().stream()
                         .allMatch(group -> !group.members().contains(group.on(id))
                                 || group.on(id).serving());
+    }
+
+    /** Likewise, but a replica that has served still counts while it is behind: that is no excuse for the others. */
+    boolean hasCaughtUp() {
+        if (!running()) {
+            return false;
+        }
+        List<ReplicaReport> reports = reports();
+        Set<ShardId> served = reports.stream()
+                .filter(program::hasServed)
+                .map(ReplicaReport::shard)
+                .collect(Collectors.toSet());
+        return served.size() == reports.size()
+                && world.groups().stream()
+                        .allMatch(group -> !group.members().contains(group.on(id)) || served.contains(group.shard()));
     }
 
     public void start() {
@@ -162,6 +182,9 @@ public final class Node {
         trace(newConfig.equals(config) ? "gets another data disk" : "gets other disks");
         setDiskFaltering(0);
         intact = false;
+        // It may be a copy from the time of some damage.
+        unmended = damaged;
+        badDisk |= damaged;
         promises.remounted(newConfig.equals(config));
         data = newData;
         config = newConfig;
@@ -174,6 +197,7 @@ public final class Node {
         predecessor.config = config;
         predecessor.generation = generation++;
         predecessor.badDisk = badDisk;
+        predecessor.unmended = unmended;
         predecessor.intact = intact;
         mount(newDisk(), newDisk());
         return predecessor;
@@ -196,7 +220,7 @@ public final class Node {
         return Optional.ofNullable(predecessor);
     }
 
-    /** From now on, errors of the disk on this node are no bugs. */
+    /** Until {@link #endExcusesIfMended}, errors of the disk on this node are no bugs. */
     public void expectDiskErrors() {
         disturb();
         badDisk = true;
@@ -205,6 +229,7 @@ public final class Node {
     /** Likewise, and it may have to mend files. */
     public void expectDamagedFiles() {
         damaged = true;
+        unmended = true;
         expectDiskErrors();
     }
 
@@ -212,6 +237,21 @@ public final class Node {
     public void expectDamage() {
         expectDamagedFiles();
         intact = false;
+    }
+
+    /** If its disks work and hold nothing harmed, and the last errors have had time to be told, the next one is a bug. */
+    public void endExcusesIfMended() {
+        if (badDisk
+                && calmForMs() >= LAST_ERRORS_MS
+                && ready()
+                && !data.holdsHarmedFile()
+                && world.groups().stream()
+                        .map(group -> group.on(id).disk())
+                        .allMatch(disk -> disk.checkpoint() == null || disk.isWhole())) {
+            trace("has a sound disk again");
+            badDisk = false;
+            unmended = false;
+        }
     }
 
     public boolean hasHadDamage() {
@@ -291,7 +331,7 @@ public final class Node {
                 "disk.reserve",
                 "1k",
                 "scrub.rate",
-                scrubsSlowly ? "64k" : "16m",
+                scrubsSlowly ? "64k" : Setting.SCRUB_RATE.fallback(),
                 "log.keep",
                 logKeep,
                 "node.generation",
@@ -329,8 +369,12 @@ public final class Node {
         return intact;
     }
 
-    boolean hasHadBadDisk() {
+    boolean hasBadDisk() {
         return badDisk;
+    }
+
+    boolean mayHoldDamage() {
+        return unmended;
     }
 
     long skewMs() {

@@ -5,16 +5,20 @@ import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.ReplicaLoop;
+import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.RosterCopy;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.node.Replication;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
+import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +44,7 @@ final class Program implements Machine {
     private final List<Runnable> deferred = new ArrayList<>();
     private final Set<Replica> openReplicas = new LinkedHashSet<>();
     private final Map<String, SimulatedLoop> replicaLoops = new HashMap<>();
+    private final Set<String> served = new HashSet<>();
     private RosterCopy roster;
     private Replication replication;
     private boolean alive = true;
@@ -112,11 +117,28 @@ final class Program implements Machine {
                 onDamage,
                 () -> {});
         replicaLoops.put(name, fresh);
+        served.remove(name);
         return fresh;
     }
 
     void stickLoop(String name, long forMs) {
         Optional.ofNullable(replicaLoops.get(name)).ifPresent(stuck -> stuck.stick(forMs));
+    }
+
+    /** For how long the replica's loop has stood in one task. */
+    long stuckForMs(ShardId shard) {
+        SimulatedLoop running = replicaLoops.get(shard.toString());
+        return running == null ? 0 : running.stuckForMs();
+    }
+
+    /** Whether this report, or an earlier one of the same run of the replica, says that it serves. */
+    boolean hasServed(ReplicaReport report) {
+        String name = report.shard().toString();
+        if (report.serving()) {
+            served.add(name);
+            return true;
+        }
+        return served.contains(name) && !replicaLoops.get(name).isStopped();
     }
 
     @Override
@@ -218,9 +240,12 @@ final class Program implements Machine {
 
     private void expectDamage(Throwable failure) {
         boolean ofDisk = Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .anyMatch(cause -> cause instanceof IOException || cause instanceof DamagedFileException);
+                .anyMatch(cause -> node.hasBadDisk()
+                        ? cause instanceof IOException || cause instanceof DamagedFileException
+                        // Nobody may have waited for that work until the disk was sound again.
+                        : SimulatedDisk.isRefusal(cause));
 
-        if (alive && !node.mayFail() && !(ofDisk && node.hasHadBadDisk())) {
+        if (alive && !node.mayFail() && !ofDisk) {
             throw scheduler.fail(Invariant.NO_REPLICA_FAILS, "something failed on node " + node.id(), failure);
         }
     }

@@ -27,6 +27,7 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
     /** What has come due while the loop is stuck, or null. */
     private List<Runnable> held;
 
+    private long stuckSinceMs;
     private long tasksEnded;
     private boolean stopped;
 
@@ -113,6 +114,7 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
     void stick(long forMs) {
         if (held == null) {
             held = new ArrayList<>();
+            stuckSinceMs = scheduler.nowMs();
             scheduler.after(
                     forMs,
                     () -> program.run(() -> {
@@ -121,6 +123,10 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
                         due.forEach(task -> schedule(0, task));
                     }));
         }
+    }
+
+    long stuckForMs() {
+        return held == null ? 0 : scheduler.nowMs() - stuckSinceMs;
     }
 
     private void run(Runnable task) {

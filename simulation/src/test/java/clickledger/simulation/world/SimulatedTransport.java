@@ -29,18 +29,18 @@ final class SimulatedTransport implements Transport {
     @Override
     public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
         program.checkAlive();
+        program.node().promises().check(node, request);
         if (!knows(node)) {
             return Caller.absent();
         }
-        program.node().promises().check(node, request);
         return world.network().call(self(), node, request, timeoutMs, program.loop(), deliveryTo(node));
     }
 
     @Override
     public void send(int node, Request<?> request) {
         program.checkAlive();
+        program.node().promises().check(node, request);
         if (knows(node)) {
-            program.node().promises().check(node, request);
             world.network().post(self(), node, request, deliveryTo(node));
         }
     }

@@ -131,9 +131,9 @@ final class SteppingDisk {
                                 + (content == null ? "deleted" : "changed"));
     }
 
-    /** Nothing once the disk has been damaged, since what is missing then may not be the replica's fault. */
+    /** Nothing while the disk is damaged, since what is missing then may not be the replica's fault. */
     private Map<String, FileRef> named(ShardId shard) {
-        if (program.node().hasHadBadDisk()) {
+        if (program.node().mayHoldDamage()) {
             return Map.of();
         }
         return checkpointed.computeIfAbsent(
@@ -144,7 +144,7 @@ final class SteppingDisk {
     }
 
     private clickledger.simulation.world.Disk folder(ShardId shard) {
-        return new clickledger.simulation.world.Disk(() -> disk, shard);
+        return new clickledger.simulation.world.Disk(program.node()::steadyDataDisk, shard);
     }
 
     private ShardId shardOf(String path) {

@@ -2,6 +2,7 @@ package clickledger.simulation.world;
 
 import clickledger.core.replica.ShardId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Bounds how long the cluster takes to mend itself while little else is wrong. Later faults would otherwise hide a slow cure. */
@@ -19,6 +20,7 @@ final class TimeBounds {
     private final World world;
     private final Scheduler scheduler;
     private final Map<ShardId, Long> leaderlessSinceMs = new HashMap<>();
+    private List<Node> caughtUp = List.of();
     private long rosterVersion;
     private long rostersDifferSinceMs;
 
@@ -29,6 +31,7 @@ final class TimeBounds {
 
     void watch() {
         scheduler.after(POLL_MS, () -> {
+            caughtUp = world.nodes().stream().filter(Node::hasCaughtUp).toList();
             world.groups().forEach(this::checkFailover);
             if (scheduler.nowMs() % 1000 == 0) {
                 checkRosters();
@@ -40,7 +43,7 @@ final class TimeBounds {
         });
     }
 
-    /** If all nodes but one are sound, a shard soon has a leader that runs and whose disk works. */
+    /** If all nodes but one are sound, a shard soon has a leader that runs, and whose loop and disk work. */
     private void checkFailover(Group group) {
         if (!group.hasHadLeader() || hasSoundLeader(group) || !allButOneAreSound()) {
             leaderlessSinceMs.remove(group.shard());
@@ -56,6 +59,7 @@ final class TimeBounds {
     private boolean hasSoundLeader(Group group) {
         return world.nodes().stream()
                 .filter(Node::running)
+                .filter(node -> node.program().orElseThrow().stuckForMs(group.shard()) < STALL_MS)
                 .flatMap(node -> group.on(node.id()).raft().stream())
                 .anyMatch(member -> member.status().leading() && member.disk().unsyncedForMs() < STALL_MS);
     }
@@ -64,8 +68,9 @@ final class TimeBounds {
 
         return world.network().calmForMs() >= POLL_MS
                 && world.nodes().stream()
-                                .filter(node ->
-                                        node.calmForMs() < POLL_MS || node.wasHeldUp(FIT_AFTER_MS) || !node.ready())
+                                .filter(node -> !caughtUp.contains(node)
+                                        || node.calmForMs() < POLL_MS
+                                        || node.wasHeldUp(FIT_AFTER_MS))
                                 .count()
                         <= 1;
     }
