@@ -32,7 +32,13 @@ final class Review {
     record Asked(long times, int period) {}
 
     /** What one step found on each shard. */
-    record Found(List<List<Attempt>> clicks, List<List<VerdictRow>> surplusVoids) {}
+    record Found(List<Part<Attempt>> wanted, List<Part<VerdictRow>> surplusVoids) {
+        List<List<Attempt>> clicks() {
+            return wanted.stream().map(Part::rows).toList();
+        }
+    }
+
+    record Part<T>(List<T> rows, long nextPosition) {}
 
     private static final int ROWS_A_STEP = 10_000;
 
@@ -98,12 +104,24 @@ final class Review {
                 : before;
     }
 
-    /** The clicks are all that the rule wants, whether they have its void or not. */
+    /** The clicks are all that the rule wants, whether they have its void or not. It changes nothing, so it can be repeated. */
     CompletableFuture<Found> step() {
         return logs.each(this::wantedClicks)
                 .thenCompose(wanted -> logs.each(this::surplusVoids).thenApply(surplus -> new Found(wanted, surplus)))
                 .thenCompose(
                         found -> logs.ends().thenAccept(this::requireClicksKept).thenApply(_ -> found));
+    }
+
+    /** Moves past a step whose voids and retractions are stored or logged. */
+    void pass(Found found) {
+        for (int shard = 0; shard < clicksAt.size(); shard++) {
+            List<Attempt> wanted = found.wanted().get(shard).rows();
+            clicks += wanted.size();
+            costMicros = costMicros.add(BigInteger.valueOf(
+                    wanted.stream().mapToLong(Attempt::costMicros).sum()));
+            clicksAt.set(shard, found.wanted().get(shard).nextPosition());
+            voidsAt.set(shard, found.surplusVoids().get(shard).nextPosition());
+        }
     }
 
     /** The clock may leap during a review. The voids of clicks that have left the index would then look surplus. */
@@ -134,34 +152,26 @@ final class Review {
                         });
     }
 
-    private CompletableFuture<List<Attempt>> wantedClicks(int shard) {
+    private CompletableFuture<Part<Attempt>> wantedClicks(int shard) {
         long end = clicksEnd.get(shard);
         if (clicksAt.get(shard) == end) {
-            return completedFuture(List.of());
+            return completedFuture(new Part<>(List.of(), end));
         }
         int[] buckets = offenders == null ? null : BurstCounter.bucketsOf(offenders);
         return logs.ask(shard, new Search.SelectClicks(filter, buckets, clicksAt.get(shard), end, rowsAShard()))
-                .thenApply(found -> {
-                    clicksAt.set(shard, found.nextPosition());
-                    List<Attempt> wanted = found.attempts().stream()
+                .thenApply(found -> new Part<>(found.attempts().stream()
                             .map(StoredAttempt::attempt)
                             .filter(this::isWanted)
-                            .toList();
-                    clicks += wanted.size();
-                    costMicros = costMicros.add(BigInteger.valueOf(
-                            wanted.stream().mapToLong(Attempt::costMicros).sum()));
-                    return wanted;
-                });
+                            .toList(), found.nextPosition()));
     }
 
-    private CompletableFuture<List<VerdictRow>> surplusVoids(int shard) {
+    private CompletableFuture<Part<VerdictRow>> surplusVoids(int shard) {
         long end = voidsEnd.get(shard);
         if (voidsAt.get(shard) == end) {
-            return completedFuture(List.of());
+            return completedFuture(new Part<>(List.of(), end));
         }
         return logs.ask(shard, new Search.SelectVerdicts(rule.author(), voidsAt.get(shard), end, rowsAShard()))
                 .thenCompose(found -> {
-                    voidsAt.set(shard, found.nextPosition());
                     Map<ClickKey, VerdictRow> voids = new LinkedHashMap<>();
                     for (VerdictRow row : found.verdicts()) {
                         Long timeMs = row.verdict().eventTimeMs();
@@ -175,7 +185,7 @@ final class Review {
                                         .filter(this::isWanted)
                                         .forEach(click ->
                                                 voids.remove(new ClickKey(click.clickId(), click.eventTimeMs())));
-                                return List.copyOf(voids.values());
+                                return new Part<>(List.copyOf(voids.values()), found.nextPosition());
                             });
                 });
     }

@@ -102,7 +102,7 @@ final class RuleRunner {
         Stored stored = table.stored(id);
         loop.whenDone(sendOutbox(stored).thenCompose(_ -> step(stored)), (pauseMs, failure) -> {
             problem = failure == null ? null : Refusal.of(failure).getMessage();
-            if (failure != null) {
+            if (failure != null && (review == null || endsReview(Refusal.of(failure)))) {
                 sweep = null;
                 review = null;
                 seat.leave();
@@ -112,6 +112,11 @@ final class RuleRunner {
             }
             term.schedule(failure == null ? pauseMs : RETRY_MS, this::run);
         });
+    }
+
+    /** What it has read may have changed or expired. After any other refusal it goes on where it stood. */
+    private static boolean endsReview(Refusal refusal) {
+        return refusal.code() == Refusal.Code.CONFLICT || refusal.code() == Refusal.Code.INVALID;
     }
 
     /** Gives how long to pause before the next. */
@@ -249,17 +254,20 @@ final class RuleRunner {
         Outcome outcome =
                 describe(stored.rule()).outcome().in(stored.rule().outcome().state(), null);
         if (running.isComplete()) {
-            review = null;
             Work done = toVoid(List.of(), work, work.pass())
                     .withReviewed(running.asked().times());
             return table.propose(new Stepped(id, running.counted(outcome), done))
-                    .thenApply(_ -> 0L);
+                    .thenApply(_ -> {
+                        review = null;
+                        return 0L;
+                    });
         }
         return running.step()
                 .thenCompose(found -> logs.each(shard ->
-                                store(shard, retractions(found.surplusVoids().get(shard))))
+                                store(shard, retractions(found.surplusVoids().get(shard).rows())))
                         .thenCompose(_ ->
-                                table.propose(new Stepped(id, outcome, toVoid(found.clicks(), work, work.pass())))))
+                                table.propose(new Stepped(id, outcome, toVoid(found.clicks(), work, work.pass()))))
+.thenRun(() -> running.pass(found)))
                 .thenApply(_ -> 0L);
     }
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds one rule's clicks, each exactly once, pass after pass. What it finds follows from the {@link Pass} and the click
- * shards' logs alone, so a new leader builds another from the logged pass and finds the very rest.
+ * shards' logs alone, so a new leader builds another from the logged pass and finds the very rest, but for
+ * clicks that have meanwhile left the reach of a void.
  */
 final class Sweep {
     /** With the longest ids and reasons, their voids still fit one request. */
@@ -54,8 +55,12 @@ final class Sweep {
 
     /** Moves the pass on, or starts the next, and gives each shard's clicks that it found on the way: about {@code maxClicks} in all. */
     CompletableFuture<List<List<Attempt>>> step(int maxClicks) {
-        CompletableFuture<?> ready = pass.isComplete() ? beginPass() : prepared ? completedFuture(pass) : prepare();
-        return ready.thenCompose(_ -> logs.each(shard -> select(shard, maxClicks)))
+        return logs.ends()
+                .thenCompose(ends -> {
+                    long nowMs = ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
+                    return pass.isComplete() ? beginPass(ends, nowMs) : resume(nowMs);
+                })
+                .thenCompose(_ -> logs.each(shard -> select(shard, maxClicks)))
                 .thenApply(found -> {
                     List<List<Attempt>> clicks = IntStream.range(0, found.size())
                             .mapToObj(shard -> found.get(shard).attempts().stream()
@@ -69,14 +74,9 @@ final class Sweep {
                 });
     }
 
-    private CompletableFuture<?> beginPass() {
-        return logs.ends()
-                .thenCompose(ends -> {
-                    long endMs =
-                            ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
-                    pass = new Pass(pass.end(), pass.end(), ClickLogs.positions(ends), pass.endMs(), endMs);
-                    return prepare();
-                })
+    private CompletableFuture<Void> beginPass(List<Search.End> ends, long nowMs) {
+        pass = new Pass(pass.end(), pass.end(), ClickLogs.positions(ends), pass.endMs(), nowMs);
+        return prepare(nowMs)
                 .thenRun(() -> {
                     if (offenders.containsValue(true)) {
                         pass = pass.movedTo(logs.starts());
@@ -84,15 +84,21 @@ final class Sweep {
                 });
     }
 
-    private CompletableFuture<?> prepare() {
+    /** The pass may have stood still for days. What no void reaches by now is left out, and may be gone. */
+    private CompletableFuture<Void> resume(long nowMs) {
+        filter = filter.within(ClickRules.windowStartMs(nowMs - VOID_REACH_MS), Long.MAX_VALUE);
+        return prepared ? completedFuture(null) : prepare(nowMs);
+    }
+
+    private CompletableFuture<Void> prepare(long nowMs) {
         // A click that arrives in this pass is at most a day older than its start. Bursts count whole or not at all.
         long oldestMs =
-                ClickRules.windowStartMs(Math.max(pass.fromMs() - ClickRules.MAX_AGE_MS, pass.endMs() - VOID_REACH_MS));
+                ClickRules.windowStartMs(Math.max(pass.fromMs() - ClickRules.MAX_AGE_MS, nowMs - VOID_REACH_MS));
         prepared = true;
         filter = terms.filter().within(oldestMs, Long.MAX_VALUE);
         Integer limit = terms.maxClicksPerMinute();
         if (limit == null) {
-            return completedFuture(pass);
+            return completedFuture(null);
         }
         if (counter == null || filter.fromEventMs() - counterFromMs >= ClickRules.MAX_AGE_MS) {
             counter = seat.lastingCounter(logs, limit);

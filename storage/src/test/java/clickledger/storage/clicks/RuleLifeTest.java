@@ -1,5 +1,7 @@
 package clickledger.storage.clicks;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -291,6 +293,53 @@ class RuleLifeTest {
 
         assertThat(reviewSteps).isPositive();
         assertThat(shard.netClicks()).isZero();
+    }
+
+    @Test
+    void aReviewGoesOnAfterRefusalsAndCountsEachClickOnce() {
+        click(1, START_MS, 10_001);
+        create(of(1));
+        moveTo(END_MS + DAY_MS);
+        List<Long> readFrom = new ArrayList<>();
+        int[] stores = {0};
+        interception = request -> {
+            Request<?> asked = request instanceof AfterCheck<?> after ? after.request() : request;
+            if (asked instanceof Search.SelectClicks select) {
+                readFrom.add(select.fromPosition());
+            }
+            boolean refused = asked instanceof StoreVerdicts
+                    ? stores[0]++ % 2 == 0
+                    : asked instanceof Search.FindClicks && readFrom.size() == 2;
+            return refused
+                    ? CompletableFuture.failedFuture(new Refusal(Refusal.Code.OVERLOADED, "not now"))
+                    : CompletableFuture.completedFuture(shard.call(asked));
+        };
+
+        control.ask(new ReviewRules(shard.spec().calendar().periodOf(START_MS) + 1));
+        control.loop().run(20_000);
+
+        assertThat(readFrom).containsExactly(0L, 5000L, 5000L, 10_000L);
+        assertThat(outcome(1).voidedClicks()).isEqualTo(10_001);
+        assertLogsNothingMore();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void aRuleThatResumesDaysLaterVoidsWhatIsStillInReach(int days) {
+        click(1, START_MS, 5001);
+        long nowMs = START_MS + 59 * DAY_MS;
+        moveTo(nowMs);
+        click(1, nowMs, 3);
+        refuse(StoreVerdicts.class, Refusal.Code.OVERLOADED);
+        create(between(START_MS, nowMs + 1));
+        moveTo(nowMs + days * DAY_MS);
+
+        interception = _ -> null;
+        control.loop().run(5000);
+
+        assertThat(outcome(1).state()).isEqualTo(State.DONE);
+        assertThat(shard.netClicks()).isEqualTo(5001);
+        assertThat(outcome(1).voidedClicks()).as("with the voids that it had logged").isEqualTo(5000 + 3);
     }
 
     @Test
