@@ -1,30 +1,26 @@
-# A reinstatement and a void share one entry (open)
+# A reinstatement and a void shared one entry (K57)
 
-**Found by** a fault test on separate machines, and shown again by the independent check of histories, made by a model (K57).
+**Found by** a fault test on separate machines, and shown again by the independent check of histories, made by a model.
 
-**How it shows.** A void click is reinstated and voided again within one publish. The ledger gets one entry of zero, with the reason `reinstated`. Totals are right.
+**How it showed.** A void click was reinstated and voided again within one publish. The ledger got one entry of zero, with the reason `reinstated`. Totals were right.
 
-**Cause.** A publish gives a window its `fraud` entry before its `reinstated` one. If that order would take a total below zero, `DeltaCoalescer` nets the two.
+**Cause.** A delta had no order, and a publish gives a window its `fraud` entry before its `reinstated` one. Where that would take a total below zero, `DeltaCoalescer` netted the two.
 
-**Not fixed.** It was taken up twice, the second time with four minutes left. Both times the code was only read: no fix was written, so none of the ideas below has been tested.
+**Fix.** Each void and reinstatement has a *turn*: how many of its click's voids were withdrawn before it. A batch carries later turns apart, and the ledger makes one publish for each
+turn that is pending. So a publish still has one entry for each window, period and reason, and rows, runs, the hash chain, exports and the verifier are unchanged. The publish names its
+turn, and an explanation finds a change's turn from the history with the same function.
 
-**What stands in the way.**
+The click shard logs where turns begin. Without that, a publish that spans the end of an upgrade could not tell which of its changes had come with a turn. `DeltaCoalescer` still
+nets what format version 1 has logged, as every replica must make the same entries of it.
 
-- The order is gone before `DeltaCoalescer` runs. A row of `DeltaRows` has a window, a period, a kind and sums, but no click or position, and a publish sums the rows again.
-- `Change.kindsIn` and `Change.entryAmong` find a change's entry by publish, period and kind alone. Two `fraud` entries of one publish and period would each claim all its voids.
-- `kindsIn` takes a lone `fraud` or `reinstated` entry to hold both kinds. That must stay, for the netted entries that are already stored.
-- Replicas compare the entries, so what an older node can log must be applied as it is today. A fix needs a new field or log entry, from format version 2 on.
+| lost | why |
+|---|---|
+| Reinstatements first, when voids first would go below zero | Void, retract, void on a window's only click goes 1, 2, 0 or 1, -1, 0. |
+| End a batch and a publish before each void that follows a reinstatement | A file that gives 5,000 clicks a new verdict id, row by row, would take 5,000 publishes. With turns it takes two. |
+| Several entries of one reason in a publish | The chain orders a publish's entries by reason, and each entry would have to store its turn. |
 
-**Ideas, and what each lacks.**
+**Cost.** Changes of later turns are not summed before the ledger. A history tells 200 verdicts; past those the position is the turn, so each further turn of that click is a publish.
+One node with a heap of 256m entered 240,000 turns of one click in 9 s. A ledger's leader publishes at once when 1,000 turns are pending, which bounds the runs in memory.
 
-- *Reinstatements first, when voids first would go below zero.* It fits the case of the test, but not void, retract, void on a window's only billable click: the totals would go 1, 2, 0 for
-  a window of one click, and the other order goes 1, -1, 0.
-- *Leaders end a batch, and a publish, between a window's reinstatement and a later void.* Applying stays as it is. But one request may hold both, so a batch would have to end inside a log
-  entry, or the leader would have to log the request in parts. Each turn of a click would also cost a publish.
-- *Number the turns.* A delta carries how often its click has turned, and a publish writes a window's entries turn by turn. That needs a new form of row, as the two bits of the kind are
-  used up, and the entry must keep the number so that its causes can be found.
-
-**Still loosened.** `ENTRIES_EQUAL_RECOUNT` in `EntriesNeverChange` lets a window net the two reasons if one of its clicks turned void twice (b3d754f), and the manual states that exception.
-A fix must take both back.
-
-**Test.** `NettedVerdictsTest`, expected to fail.
+**Tests.** `NettedVerdictsTest`: the first case, random turns whose causes and entries must lead to each other, and 300 turns of one click. `VerdictRequestsTest` crosses the change of
+version. `ENTRIES_EQUAL_RECOUNT` is again as it was before b3d754f.

@@ -30,7 +30,10 @@ public record Verdict(
         VOID,
         /** Withdraws the void with the same verdict id and click id, for good. */
         RETRACT,
-        /** The same, but rejected as {@code no_void} and not stored if there is no such void. */
+        /**
+         * The same, but rejected as {@code no_void} if there is no such void. It then cancels none that comes later, and nor
+         * does its repeat, which is rejected as {@code void_came_later}.
+         */
         RETRACT_IF_FOUND
     }
 }

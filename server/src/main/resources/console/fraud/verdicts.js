@@ -51,8 +51,7 @@ export function voidCard(click, signal) {
         event_time: click.event_time,
         advertiser_id: click.advertiser_id,
       });
-      const [result] = answer.results;
-      if (result?.status === "pending" || result?.code === "unmatched") throw new Error(TOO_OLD_TO_VOID);
+      if (foundNothing(answer)) throw new Error(TOO_OLD_TO_VOID);
       showAfresh(signal);
     }),
   );
@@ -70,10 +69,15 @@ export function retractButton({ verdict_id, click_id }, click, signal) {
       : ["The void no longer waits for a click with the id ", given(click_id), "."];
   return action("Retract", async () => {
     if (!(await confirmed(signal, "Retract the void", consequence()))) return;
-    // A plain retraction would be taken, to no effect, also when the void is out of its reach.
-    await write("/v1/verdicts", { verdict_id, click_id, action: "retract_if_found" });
+    const answer = await write("/v1/verdicts", { verdict_id, click_id, action: "retract" });
+    if (foundNothing(answer)) throw new Error("The void is too old to be retracted: over 60 days.");
     showAfresh(signal);
   });
+}
+
+/** @param {{results: {status: string, code?: string}[]}} answer to one verdict */
+function foundNothing({ results: [result] }) {
+  return result?.status === "pending" || result?.code === "unmatched";
 }
 
 /** @param {Api.Attempt} click */

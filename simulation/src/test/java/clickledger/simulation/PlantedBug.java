@@ -80,7 +80,11 @@ public enum PlantedBug {
                 onBatches(
                         real,
                         batch -> new DeltaBatch(
-                                batch.number(), batch.throughMs() + 1, batch.endPosition(), batch.rows()));
+                                batch.number(),
+                                batch.throughMs() + 1,
+                                batch.endPosition(),
+                                batch.rows(),
+                                batch.turns()));
             case READS_SKIP_THE_BARRIER -> onContext(real, "readBarrier", (_, _) -> completedFuture(Done.DONE));
             case CHECKPOINT_IS_NOT_AWAITED ->
                 onContext(real, "save", (checkpoint, save) -> {
@@ -156,7 +160,7 @@ public enum PlantedBug {
                     times * row.count(),
                     times * row.costMicros());
         }
-        return new DeltaBatch(batch.number(), batch.throughMs(), batch.endPosition(), rows.toArray());
+        return new DeltaBatch(batch.number(), batch.throughMs(), batch.endPosition(), rows.toArray(), batch.turns());
     }
 
     private static Entries redated(Entries real) {

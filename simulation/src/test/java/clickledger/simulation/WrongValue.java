@@ -203,7 +203,8 @@ enum WrongValue {
                                                         batch.number(),
                                                         batch.throughMs(),
                                                         batch.endPosition(),
-                                                        trigger.flipBit(batch.rows()))
+                                                        trigger.flipBit(batch.rows()),
+                                                        batch.turns())
                                                 : batch)
                                         .toList());
                     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.Main;
 import clickledger.support.Command;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -77,7 +76,6 @@ class RuleCommandsTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the repeat has withdrawn the request's own void")
     void aRepeatedRequestKeepsTheVoidThatFollowsARetraction() {
         cluster.store("/v1/clicks", List.of(Api.click("again", 18, 7, NOW, 1000)));
         for (int time = 0; time < 2; time++) {
@@ -92,6 +90,10 @@ class RuleCommandsTest {
                     .as(time == 0 ? "the void is stored" : "the repeat has withdrawn the request's own void")
                     .isTrue();
         }
+        assertThat(cluster.node(1)
+                        .post("/v1/verdicts", List.of(Api.verdict("v", "again", "retract_if_found")))
+                        .text())
+                .contains("\"rejected\":1", "void_came_later");
     }
 
     @Test

@@ -49,6 +49,6 @@ final class MiscountingLedger extends ForwardingReplica {
                         row.costMicros() * factor);
             }
         }
-        return new DeltaBatch(batch.number(), batch.throughMs(), batch.endPosition(), rows.toArray());
+        return new DeltaBatch(batch.number(), batch.throughMs(), batch.endPosition(), rows.toArray(), batch.turns());
     }
 }

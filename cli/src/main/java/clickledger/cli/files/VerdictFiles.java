@@ -109,7 +109,7 @@ public record VerdictFiles(
                 ofFile = ids.computeIfAbsent(
                         file, _ -> verdictId == null ? VerdictIds.ofFile(file, author) : VerdictIds.named(verdictId));
                 id = ofFile.of(advertiserId, eventTime);
-                // A guess that finds no void must leave no trace, or it would cancel the file's next void.
+                // A guess that finds no void must not be stored, or it would cancel the file's next void.
                 action = retracts ? Verdict.Action.RETRACT_IF_FOUND : action;
                 if (retracts && !retract) {
                     retracted.add(List.of(ofFile.stem(), clickId));
@@ -143,7 +143,7 @@ public record VerdictFiles(
         @Override
         public CompletableFuture<Outcome> submit(ClickLedgerClient client, Item item) {
             Verdict verdict = item.verdict();
-            CompletableFuture<Outcome> outcome = client.submit(verdict);
+            CompletableFuture<Outcome> outcome = submitAnew(client, verdict);
             VerdictIds ofFile = item.ids();
             if (ofFile != null && verdict.action() != Verdict.Action.VOID) {
                 outcome = retractAlso(
@@ -191,9 +191,28 @@ public record VerdictFiles(
         CompletableFuture<Outcome> outcome = soFar;
         for (String id : ids) {
             Verdict other = new Verdict(id, row.clickId(), row.action(), row.reason(), null, null, row.publicReason());
-            outcome = outcome.thenCombine(client.submit(other), VerdictFiles::weightier);
+            outcome = outcome.thenCombine(submitAnew(client, other), VerdictFiles::weightier);
         }
         return outcome;
+    }
+
+    /** A retraction is meant for the void that is there now, even if an earlier run found none. */
+    private static CompletableFuture<Outcome> submitAnew(ClickLedgerClient client, Verdict verdict) {
+        CompletableFuture<Outcome> first = client.submit(verdict);
+        return verdict.action() != Verdict.Action.RETRACT_IF_FOUND
+                ? first
+                : first.thenComposeAsync(
+                        outcome -> "void_came_later".equals(outcome.code())
+                                ? client.submit(new Verdict(
+                                        verdict.verdictId(),
+                                        verdict.clickId(),
+                                        Verdict.Action.RETRACT,
+                                        verdict.reason(),
+                                        verdict.eventTime(),
+                                        verdict.advertiserId(),
+                                        verdict.publicReason()))
+                                : CompletableFuture.completedFuture(outcome),
+                        Thread::startVirtualThread);
     }
 
     /** Of the answers to one row's retractions: a failure, or else a withdrawal, before any that found nothing. */

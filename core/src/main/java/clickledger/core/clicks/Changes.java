@@ -22,7 +22,11 @@ final class Changes implements VoidChanges {
     private long periodEndMs;
     private long nextPeriodEndMs;
 
-    Changes(BillingCalendar calendar, Batches batches, Tally tally, long stampMs) {
+    /** Changes before this position of the log all have turn 0. It is 0 itself until the log has set it. */
+    private long turnsFrom;
+
+    Changes(BillingCalendar calendar, Batches batches, Tally tally, long stampMs, long turnsFrom) {
+        this.turnsFrom = turnsFrom;
         this.calendar = calendar;
         this.batches = batches;
         this.tally = tally;
@@ -32,6 +36,17 @@ final class Changes implements VoidChanges {
 
     long stampMs() {
         return stampMs;
+    }
+
+    long turnsFrom() {
+        return turnsFrom;
+    }
+
+    /** Takes the next row's position. A shard's first row follows no other, so nothing is lost by starting after it. */
+    void beginTurns(long position) {
+        if (turnsFrom == 0) {
+            turnsFrom = Math.max(1, position);
+        }
     }
 
     /** Moves the stamp, never back, and tells whether it reached a cut. */
@@ -57,20 +72,34 @@ final class Changes implements VoidChanges {
     }
 
     @Override
-    public void voided(Charge click) {
+    public void voided(Charge click, long turn) {
         tally.voided++;
-        add(click.advertiserId(), click.adId(), click.eventTimeMs(), DeltaRows.VOID, click.costMicros());
+        flip(click, DeltaRows.VOID, turn);
     }
 
     @Override
-    public void reinstated(Charge click) {
+    public void reinstated(Charge click, long turn) {
         tally.reinstated++;
-        add(click.advertiserId(), click.adId(), click.eventTimeMs(), DeltaRows.REINSTATE, click.costMicros());
+        flip(click, DeltaRows.REINSTATE, turn);
+    }
+
+    private void flip(Charge click, int kind, long turn) {
+        batches.add(
+                turnsFrom == 0 ? 0 : turn,
+                click.advertiserId(),
+                click.adId(),
+                minuteOf(click.eventTimeMs()),
+                billingPeriod(click.eventTimeMs()),
+                kind,
+                click.costMicros());
     }
 
     private void add(long advertiserId, long adId, long eventTimeMs, int kind, long costMicros) {
-        int minute = (int) Math.floorDiv(eventTimeMs, ClickRules.WINDOW_MS);
-        batches.add(advertiserId, adId, minute, billingPeriod(eventTimeMs), kind, costMicros);
+        batches.add(advertiserId, adId, minuteOf(eventTimeMs), billingPeriod(eventTimeMs), kind, costMicros);
+    }
+
+    private static int minuteOf(long eventTimeMs) {
+        return (int) Math.floorDiv(eventTimeMs, ClickRules.WINDOW_MS);
     }
 
     private int billingPeriod(long eventTimeMs) {

@@ -6,6 +6,7 @@ import clickledger.core.io.FormatException;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Claim;
 import clickledger.core.replica.Derived;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +30,7 @@ final class ClickClaims {
         ClickMachine.State machine = saved.machine();
         Counters counted = machine.counters();
         // How many rows the batches had follows from their tuning, which a release may change.
-        List<Long> totals = List.of(
+        List<Long> totals = new ArrayList<>(List.of(
                 machine.stampMs(),
                 machine.batches(),
                 counted.attempts(),
@@ -39,7 +40,10 @@ final class ClickClaims {
                 counted.late(),
                 counted.verdicts(),
                 counted.voided(),
-                counted.reinstated());
+                counted.reinstated()));
+        if (machine.turnsFrom() != 0) {
+            totals.add(machine.turnsFrom());
+        }
         return Stream.of(
                         Stream.of(Claim.ofState(checkpoint, totals)),
                         Stream.ofNullable(saved.ids()).flatMap(state -> parts.ids().claims(state).stream()),

@@ -6,6 +6,7 @@ import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Format;
 import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
+import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.AttemptRows;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -25,6 +26,14 @@ record ClickEntry(Writes writes, byte[] bytes, int attemptsOffset) {
     /** Replaces verdict histories, if the next row's position is still that at which the leader found them current. */
     @Format("click.log.histories")
     record Histories(long position, List<Rejudged> histories) {}
+
+    /** Notes retractions that were refused for want of a void, each by a hash of its key, so that their repeats are too. */
+    @Format(value = "click.log.misses", since = 2)
+    record Misses(List<String> names) {}
+
+    /** From here on, batches give each void and reinstatement its {@link DeltaBatch.Turn turn}. */
+    @Format(value = "click.log.begin-turns", since = 2)
+    record BeginTurns() {}
 
     static byte[] encode(Writes writes, ByteWriter attempts) {
         byte[] packed = WritesCodec.encode(writes);

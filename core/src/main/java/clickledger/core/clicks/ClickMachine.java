@@ -17,6 +17,7 @@ import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.explain.ShardState;
+import clickledger.core.io.Since;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
@@ -35,9 +36,14 @@ import java.util.function.Supplier;
 final class ClickMachine implements ShardState {
 
     /** The machine between two entries, with no batch and no segment open. */
-    record State(long stampMs, long batches, Counters counters, HeavyHitters.State heavyHitters) {
+    record State(
+            long stampMs,
+            long batches,
+            Counters counters,
+            HeavyHitters.State heavyHitters,
+            @Since(2) long turnsFrom) {
         static State initial(ClusterSpec spec) {
-            return new State(spec.createdAtMs(), 0, Counters.ZERO, HeavyHitters.State.empty());
+            return new State(spec.createdAtMs(), 0, Counters.ZERO, HeavyHitters.State.empty(), 0);
         }
     }
 
@@ -83,7 +89,7 @@ final class ClickMachine implements ShardState {
         heavyHitters = new HeavyHitters(state.heavyHitters());
         sums = new Batches(spec, heavyHitters, onBatch);
         tally = new Tally(state.counters());
-        changes = new Changes(spec.calendar(), sums, tally, state.stampMs());
+        changes = new Changes(spec.calendar(), sums, tally, state.stampMs(), state.turnsFrom());
         this.verdictStore = verdictStore;
         verdicts = new Verdicts(verdictStore, changes);
         batches = state.batches();
@@ -149,6 +155,19 @@ final class ClickMachine implements ShardState {
         return List.of();
     }
 
+    void apply(ClickEntry.Misses misses) {
+        verdicts.noteMisses(misses.names(), stampMs());
+    }
+
+    void beginTurns() {
+        changes.beginTurns(position);
+    }
+
+    @Override
+    public long turnsFrom() {
+        return changes.turnsFrom();
+    }
+
     Rejudging rejudging() {
         return verdicts.rejudging(ids.history(), new Moment(position, stampMs()));
     }
@@ -190,7 +209,7 @@ final class ClickMachine implements ShardState {
         ticksSinceCheckpoint = 0;
         cutSinceCheckpoint = false;
         boundaries = Boundaries.NONE;
-        return new State(stampMs(), batches, counters(), heavyHitters.state());
+        return new State(stampMs(), batches, counters(), heavyHitters.state(), turnsFrom());
     }
 
     @Override

@@ -72,6 +72,14 @@ final class ClickState {
                 yield outcome;
             }
             case ClickEntry.Histories histories -> new StoreHistories.Logged(index, machine.apply(histories));
+            case ClickEntry.Misses misses -> {
+                machine.apply(misses);
+                yield Done.DONE;
+            }
+            case ClickEntry.BeginTurns _ -> {
+                machine.beginTurns();
+                yield Done.DONE;
+            }
             case Listing listing -> {
                 archive.apply(listing);
                 yield Done.DONE;
@@ -103,7 +111,7 @@ final class ClickState {
                         || rows.writes().findings().segment() > ids.openSegment();
             case Listing listing ->
                 listing.segments().stream().anyMatch(listed -> listed.number() >= ids.openSegment());
-            case CarriedFiles.Kept _ -> true;
+            case CarriedFiles.Kept _, ClickEntry.Misses _, ClickEntry.BeginTurns _ -> true;
             default -> false;
         };
     }

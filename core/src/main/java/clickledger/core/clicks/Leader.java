@@ -228,11 +228,7 @@ final class Leader {
                                 })
                                 .thenCompose(found -> {
                                     requireNoBlindWait(request, found);
-                                    VerdictScreen screen = new VerdictScreen(request, found, machine.verdictOutlook());
-                                    CompletableFuture<Stored> stored = new CompletableFuture<>();
-                                    verdictBacklog.add(bytes, stored);
-                                    enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
-                                    return stored.thenApply(screen::answer);
+                                    return screenAndStore(request, found, bytes);
                                 }),
                         (stored, failure) -> {
                             if (failure == null) {
@@ -241,6 +237,25 @@ final class Leader {
                                 answer.completeExceptionally(Refusal.of(failure));
                             }
                         });
+    }
+
+    private CompletableFuture<Stored> screenAndStore(StoreVerdicts request, VoidLookups.Result found, int bytes) {
+        boolean writesVersion2 = context.formatVersion() >= 2;
+        VerdictScreen screen = new VerdictScreen(request, found, machine.verdictOutlook(), writesVersion2);
+        CompletableFuture<Stored> answer = CompletableFuture.allOf(
+                        logIf(writesVersion2 && machine.turnsFrom() == 0, new ClickEntry.BeginTurns()),
+                        logIf(!screen.misses().isEmpty(), new ClickEntry.Misses(screen.misses())))
+                .thenCompose(_ -> {
+                    CompletableFuture<Stored> stored = new CompletableFuture<>();
+                    enqueue(new Pending.Verdicts(screen.group(), found.filed(), bytes, stored));
+                    return stored;
+                });
+        verdictBacklog.add(bytes, answer);
+        return answer.thenApply(screen::answer);
+    }
+
+    private CompletableFuture<?> logIf(boolean needed, Object entry) {
+        return needed ? context.log(entry) : CompletableFuture.completedFuture(Done.DONE);
     }
 
     /** The key must still be held when the void is stored. The first version of the rules held keys for less long. */

@@ -11,7 +11,8 @@ import java.util.List;
  * Stores well-formed verdicts, in order, in their click shard's log. Together they may hold at most {@link
  * StoreAttempts#MAX_BYTES} of text.
  *
- * @param onlyIfFound the places of the retractions that are stored only if there is a void for them to withdraw
+ * @param onlyIfFound the places of the retractions that are stored only if there is a void for them to withdraw. One that
+ *     found none before is answered {@code UNMATCHED} if a void has come since, and is not stored either
  * @param onlyIfNew whether a verdict whose key is held against it is left out, and answered as a duplicate
  */
 @Format("click.store-verdicts")

@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Takes out of a request the verdicts that the leader refuses. They are never logged, so no rule of counting has to know
+ * Takes out of a request the verdicts that the leader refuses. They are never archived, so no rule of counting has to know
  * of these refusals. Each verdict is judged as if those before it in the request were stored.
  */
 final class VerdictScreen {
@@ -27,7 +27,10 @@ final class VerdictScreen {
     private final List<Verdict> kept = new ArrayList<>();
     private final List<List<Candidate>> candidates = new ArrayList<>();
 
-    VerdictScreen(StoreVerdicts request, VoidLookups.Result found, Verdicts.Outlook stored) {
+    private final List<String> misses = new ArrayList<>();
+
+    /** {@code notesMisses} says whether the log may hold {@link ClickEntry.Misses}. */
+    VerdictScreen(StoreVerdicts request, VoidLookups.Result found, Verdicts.Outlook stored, boolean notesMisses) {
         stampMs = found.stampMs();
         List<Verdict> verdicts = request.verdicts();
         statuses = new byte[verdicts.size()];
@@ -48,8 +51,11 @@ final class VerdictScreen {
                     statuses[place] = ItemStatus.DUPLICATE.code();
                 } else if (verdict.action() == Verdict.Action.VOID && !admitsVoid(id, verdict, ofVerdict)) {
                     statuses[place] = ItemStatus.TOO_MANY_WAITING.code();
-                } else if (onlyIfFound.contains(place) && !id.hasVoid(verdict)) {
-                    statuses[place] = ItemStatus.NO_VOID.code();
+                } else if (onlyIfFound.contains(place) && misses(id, verdict)) {
+                    statuses[place] = (id.hasVoid(verdict) ? ItemStatus.UNMATCHED : ItemStatus.NO_VOID).code();
+                    if (notesMisses) {
+                        id.assumeMiss(verdict);
+                    }
                 } else {
                     keptPlaces.add(place);
                     if (place < places.getLast()) {
@@ -57,6 +63,7 @@ final class VerdictScreen {
                     }
                 }
             }
+            misses.addAll(id.assumedMisses());
         });
         Collections.sort(keptPlaces);
         for (int place : keptPlaces) {
@@ -69,12 +76,22 @@ final class VerdictScreen {
         return new Writes.VerdictGroup(kept, stampMs, Writes.Found.of(candidates));
     }
 
+    /** They must be logged before the {@link #group}, which may hold their voids. */
+    List<String> misses() {
+        return misses;
+    }
+
     /** The answer to the whole request, given that to the {@link #group}. */
     Stored answer(Stored ofGroup) {
         for (int i = 0; i < keptPlaces.size(); i++) {
             statuses[keptPlaces.get(i)] = ofGroup.statuses()[i];
         }
         return new Stored(ofGroup.stampMs(), statuses);
+    }
+
+    /** The repeat of a retraction that found no void must not withdraw one that has come since. */
+    private static boolean misses(Verdicts.Rehearsal id, Verdict retraction) {
+        return !id.hasVoid(retraction) || (!id.holdsRetraction(retraction) && id.hasMissed(retraction));
     }
 
     private boolean admitsVoid(Verdicts.Rehearsal id, Verdict verdict, List<Candidate> found) {

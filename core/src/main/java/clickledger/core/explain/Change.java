@@ -1,6 +1,7 @@
 package clickledger.core.explain;
 
 import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.io.Since;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A click being counted, turning void or being reinstated, as it is found again in what a click shard stored.
  *
  * @param position that of the attempt or verdict with which it happened. A void that waited happens with its click
+ * @param turn that of the publish which holds it, among those that took its position
  */
 public record Change(
         Kind kind,
@@ -25,7 +27,8 @@ public record Change(
         int billingPeriod,
         Attempt click,
         long clickStampMs,
-        @Nullable VerdictRow verdict) {
+        @Nullable VerdictRow verdict,
+        @Since(2) long turn) {
 
     /** What happened to the click. */
     public enum Kind {
@@ -46,7 +49,7 @@ public record Change(
 
     /** The kinds of change that an entry holds, given all that its publish gave its window. */
     public static Set<Kind> kindsIn(LedgerEntry entry, List<LedgerEntry> publishedTogether) {
-        // An entry for verdicts that stands alone holds them all, netted.
+        // An entry for verdicts that stands alone holds them all, since format version 1 may net them.
         boolean alone = publishedTogether.stream()
                         .filter(other -> other.billingPeriod() == entry.billingPeriod())
                         .filter(other -> other.reason() == Reason.FRAUD || other.reason() == Reason.REINSTATED)

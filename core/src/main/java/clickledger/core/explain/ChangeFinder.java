@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * Finds changes again, since none is stored. Clicks are read back with the decisions that they got, and voids and
  * reinstatements follow from each id's verdicts. It reads files, so use it off the loop.
  */
-record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String, VerdictStory> verdicts) {
+record ChangeFinder(
+        BillingCalendar calendar, IdHistory history, Function<String, VerdictStory> verdicts, long turnsFrom) {
     private static final int ATTEMPTS_A_STEP = 20_000;
 
     /** Fewer, since each may have kilobytes of reasons, and costs a read of its id's verdicts. */
@@ -56,7 +57,8 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
             Moment at,
             ClickKey key,
             long costMicros,
-            @Nullable Long verdictPosition) {}
+            @Nullable Long verdictPosition,
+            long turn) {}
 
     /** The changes of a stretch of the log that ends before {@code endPosition}, in order, and the clicks that were met. */
     private record Stretch(List<Found> changes, List<StoredAttempt> clicks, long endPosition) {}
@@ -73,7 +75,9 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
                 ? clicks(window, request.fromPosition(), request.range().endPosition())
                 : flips(window, request.fromPosition(), request.range().endPosition());
         List<Found> changes = stretch.changes().stream()
-                .filter(change -> request.kinds().contains(change.kind()) && periodOf(change) == entry.billingPeriod())
+                .filter(change -> request.kinds().contains(change.kind())
+                        && change.turn() == request.turn()
+                        && periodOf(change) == entry.billingPeriod())
                 .toList();
         List<Change> listed = withRows(
                 changes.subList(0, Math.min(changes.size(), request.limit())),
@@ -169,8 +173,7 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
     }
 
     /** {@code known} are those of the id's clicks whose rows are at hand. */
-    private static Stream<Found> flipsIn(
-            ClickFilter window, String clickId, VerdictStory story, List<StoredAttempt> known) {
+    private Stream<Found> flipsIn(ClickFilter window, String clickId, VerdictStory story, List<StoredAttempt> known) {
         return Stream.concat(story.clicks().stream(), known.stream().map(click -> Charge.of(click.attempt())))
                 .filter(click -> window.matchesAdvertiser(click.advertiserId())
                         && window.matchesAd(click.adId())
@@ -186,8 +189,7 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
                                 .orElse(null)));
     }
 
-    private static Stream<Found> flipsOf(
-            ClickKey key, long costMicros, VerdictStory story, @Nullable StoredAttempt click) {
+    private Stream<Found> flipsOf(ClickKey key, long costMicros, VerdictStory story, @Nullable StoredAttempt click) {
         return story
                 .flips(key.eventTimeMs(), click == null ? null : new Moment(click.position(), click.stampMs()))
                 .stream()
@@ -196,7 +198,13 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
                         flip.at(),
                         key,
                         costMicros,
-                        flip.verdictPosition()));
+                        flip.verdictPosition(),
+                        turnsFrom == 0 || flip.at().position() < turnsFrom
+                                ? 0
+                                : VerdictStory.turnAt(
+                                        story.verdicts(),
+                                        key.eventTimeMs(),
+                                        flip.at().position())));
     }
 
     /** Release 0.2.0 kept nothing of the click that a waiting void met, and only the time of one that was reinstated. */
@@ -211,7 +219,8 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
                 new Moment(click.position(), click.stampMs()),
                 keyOf(click),
                 click.attempt().costMicros(),
-                null);
+                null,
+                0);
     }
 
     /** A change's click, and a void that waited for it, may be older than the index, which leaves only the archive. It gives the first changes, until their reasons take {@code maxBytes}. */
@@ -263,7 +272,8 @@ record ChangeFinder(BillingCalendar calendar, IdHistory history, Function<String
                             periodOf(change),
                             click.attempt(),
                             click.stampMs(),
-                            change.verdictPosition() == null ? null : rows.get(change.verdictPosition()));
+                            change.verdictPosition() == null ? null : rows.get(change.verdictPosition()),
+                            change.turn());
                 })
                 .toList();
     }

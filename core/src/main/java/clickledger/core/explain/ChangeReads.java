@@ -1,6 +1,7 @@
 package clickledger.core.explain;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Publish;
@@ -17,12 +18,18 @@ public final class ChangeReads {
      * One bounded step through this shard's changes that were summed into a ledger entry.
      *
      * @param range what the entry's publish took from this shard
+     * @param turn that publish's
      * @param fromPosition where in that range the step starts
      * @param limit the step ends once it has listed so many changes, or sooner if their reasons are long; with 0 it only sums
      */
     @Format("explain.read-causes")
     public record ReadCauses(
-            LedgerEntry entry, Set<Change.Kind> kinds, Publish.SourceRange range, long fromPosition, int limit)
+            LedgerEntry entry,
+            Set<Change.Kind> kinds,
+            Publish.SourceRange range,
+            long fromPosition,
+            int limit,
+            @Since(2) long turn)
             implements Request<Causes> {
         @Override
         public Lane lane() {

@@ -49,6 +49,6 @@ public record Explainer(ReplicaContext context, ShardState shard, IdIndex ids, S
     }
 
     private ChangeFinder finder() {
-        return new ChangeFinder(context.spec().calendar(), ids.history(), shard.verdictStories());
+        return new ChangeFinder(context.spec().calendar(), ids.history(), shard.verdictStories(), shard.turnsFrom());
     }
 }

@@ -159,10 +159,12 @@ final class Review {
         }
         int[] buckets = offenders == null ? null : BurstCounter.bucketsOf(offenders);
         return logs.ask(shard, new Search.SelectClicks(filter, buckets, clicksAt.get(shard), end, rowsAShard()))
-                .thenApply(found -> new Part<>(found.attempts().stream()
-                            .map(StoredAttempt::attempt)
-                            .filter(this::isWanted)
-                            .toList(), found.nextPosition()));
+                .thenApply(found -> new Part<>(
+                        found.attempts().stream()
+                                .map(StoredAttempt::attempt)
+                                .filter(this::isWanted)
+                                .toList(),
+                        found.nextPosition()));
     }
 
     private CompletableFuture<Part<VerdictRow>> surplusVoids(int shard) {

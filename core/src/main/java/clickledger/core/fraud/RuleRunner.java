@@ -263,11 +263,12 @@ final class RuleRunner {
                     });
         }
         return running.step()
-                .thenCompose(found -> logs.each(shard ->
-                                store(shard, retractions(found.surplusVoids().get(shard).rows())))
-                        .thenCompose(_ ->
-                                table.propose(new Stepped(id, outcome, toVoid(found.clicks(), work, work.pass()))))
-.thenRun(() -> running.pass(found)))
+                .thenCompose(found -> logs.each(shard -> store(
+                                shard,
+                                retractions(found.surplusVoids().get(shard).rows())))
+                        .thenCompose(
+                                _ -> table.propose(new Stepped(id, outcome, toVoid(found.clicks(), work, work.pass()))))
+                        .thenRun(() -> running.pass(found)))
                 .thenApply(_ -> 0L);
     }
 

@@ -57,7 +57,8 @@ final class Sweep {
     CompletableFuture<List<List<Attempt>>> step(int maxClicks) {
         return logs.ends()
                 .thenCompose(ends -> {
-                    long nowMs = ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
+                    long nowMs =
+                            ends.stream().mapToLong(Search.End::stampMs).min().orElseThrow();
                     return pass.isComplete() ? beginPass(ends, nowMs) : resume(nowMs);
                 })
                 .thenCompose(_ -> logs.each(shard -> select(shard, maxClicks)))
@@ -76,12 +77,11 @@ final class Sweep {
 
     private CompletableFuture<Void> beginPass(List<Search.End> ends, long nowMs) {
         pass = new Pass(pass.end(), pass.end(), ClickLogs.positions(ends), pass.endMs(), nowMs);
-        return prepare(nowMs)
-                .thenRun(() -> {
-                    if (offenders.containsValue(true)) {
-                        pass = pass.movedTo(logs.starts());
-                    }
-                });
+        return prepare(nowMs).thenRun(() -> {
+            if (offenders.containsValue(true)) {
+                pass = pass.movedTo(logs.starts());
+            }
+        });
     }
 
     /** The pass may have stood still for days. What no void reaches by now is left out, and may be gone. */

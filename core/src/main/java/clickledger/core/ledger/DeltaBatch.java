@@ -1,5 +1,9 @@
 package clickledger.core.ledger;
 
+import clickledger.core.io.Since;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One ledger shard's part of a click shard's batch.
  *
@@ -7,9 +11,44 @@ package clickledger.core.ledger;
  * @param throughMs every change stamped before this time is in this batch or an earlier one
  * @param endPosition the position that the source's next attempt or verdict takes after this batch, by which a
  *     revision's causes are found in the archive
- * @param rows packed {@link DeltaRows}, at most {@link #MAX_ROW_BYTES}
+ * @param rows packed {@link DeltaRows} of turn 0
+ * @param turns the rows of later turns, or null if there are none
  */
-public record DeltaBatch(long number, long throughMs, long endPosition, byte[] rows) {
-    /** A batch must fit into one log entry. */
+public record DeltaBatch(
+        long number,
+        long throughMs,
+        long endPosition,
+        byte[] rows,
+        @Since(2) @Nullable List<Turn> turns) {
+    /** Bounds {@link #bytes}, since a batch must fit into one log entry. */
     public static final int MAX_ROW_BYTES = 12 << 20;
+
+    private static final int TURN_OVERHEAD_BYTES = 32;
+
+    /**
+     * Voids and reinstatements that must be entered after those of all lower turns. Within one turn a click is at most
+     * voided and then reinstated, which is the order of a publish's entries.
+     */
+    public record Turn(long number, byte[] rows) {}
+
+    public DeltaBatch(long number, long throughMs, long endPosition, byte[] rows) {
+        this(number, throughMs, endPosition, rows, null);
+    }
+
+    public DeltaBatch withTurns(List<Turn> later) {
+        return new DeltaBatch(number, throughMs, endPosition, rows, later.isEmpty() ? null : later);
+    }
+
+    public List<Turn> laterTurns() {
+        return turns == null ? List.of() : turns;
+    }
+
+    /** Of all its rows. */
+    public long bytes() {
+        long bytes = rows.length;
+        for (Turn turn : laterTurns()) {
+            bytes += TURN_OVERHEAD_BYTES + turn.rows().length;
+        }
+        return bytes;
+    }
 }

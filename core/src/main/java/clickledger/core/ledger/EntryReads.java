@@ -1,6 +1,7 @@
 package clickledger.core.ledger;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Request;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -71,10 +72,15 @@ public final class EntryReads {
     @Format("ledger.found-entry")
     public record FoundEntry(LedgerEntry entry, List<LedgerEntry> publishedTogether) {}
 
-    /** A window's entries in the publish that took one position of a click shard's log. */
+    /** A window's entries in the publish of a turn that took one position of a click shard's log. */
     @Format("ledger.read-entries-at")
-    public record ReadEntriesAt(long advertiserId, long adId, int minute, int source, long position)
-            implements Request<EntriesAt> {}
+    public record ReadEntriesAt(
+            long advertiserId,
+            long adId,
+            int minute,
+            int source,
+            long position,
+            @Since(2) long turn) implements Request<EntriesAt> {}
 
     @Format("ledger.entries-at")
     public record EntriesAt(boolean published, List<LedgerEntry> entries) {}

@@ -1,6 +1,7 @@
 package clickledger.core.ledger;
 
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
 import java.util.List;
 
 /**
@@ -10,6 +11,8 @@ import java.util.List;
  * @param sources for each click shard, what the entries were summed from
  * @param links one for each billing period that has entries here, in order
  * @param round the recount's round, if this publish holds adjustments
+ * @param turn of its changes. Those of other {@link DeltaBatch.Turn turns} in the same {@code sources} are in the
+ *     publishes beside it, in order
  */
 @Format("ledger.publish")
 public record Publish(
@@ -19,7 +22,8 @@ public record Publish(
         List<SourceRange> sources,
         List<Link> links,
         int round,
-        List<Adjustment> adjustments) {
+        List<Adjustment> adjustments,
+        @Since(2) long turn) {
 
     /**
      * The attempts and verdicts of one click shard from {@code fromPosition} up to, but without, {@code endPosition}.

@@ -74,7 +74,12 @@ record ClickTrail(NodeServices node, SealCache seals, Caller caller) {
         return node.askLedger(
                         click.advertiserId(),
                         new EntryReads.ReadEntriesAt(
-                                click.advertiserId(), click.adId(), minute, shard.index(), change.position()))
+                                click.advertiserId(),
+                                click.adId(),
+                                minute,
+                                shard.index(),
+                                change.position(),
+                                change.turn()))
                 .thenCompose(at -> entryOf(change, at)
                         .thenCombine(
                                 invoice,

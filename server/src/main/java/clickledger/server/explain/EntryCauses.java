@@ -156,7 +156,7 @@ record EntryCauses(NodeServices node, Caller caller, LedgerEntry entry, Set<Chan
                 .callLeader(
                         ShardId.click(shard),
                         new ChangeReads.ReadCauses(
-                                entry, kinds, publish.sources().get(shard), position, limit),
+                                entry, kinds, publish.sources().get(shard), position, limit, publish.turn()),
                         SCAN_TIMEOUT_MS);
     }
 

@@ -7,6 +7,7 @@ import clickledger.core.model.Verdict;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Verdicts, and an estimate of their size on the wire that is never too low. */
@@ -54,7 +55,9 @@ final class VerdictPart extends Part {
     void explain(Stored stored, int first, List<ItemResult> results) {
         for (int item = 0; item < items(); item++) {
             ItemStatus status = stored.status(first + item);
-            if (status != ItemStatus.ACCEPTED) {
+            if (status == ItemStatus.UNMATCHED && Collections.binarySearch(onlyIfFound, item) >= 0) {
+                results.add(ItemResult.voidCameLater(indexOf(item)));
+            } else if (status != ItemStatus.ACCEPTED) {
                 results.add(ItemResult.stored(indexOf(item), status));
             }
         }

@@ -41,6 +41,7 @@ public record WriteAnswer(
         CONFLICT,
         AMBIGUOUS,
         NO_VOID,
+        VOID_CAME_LATER,
         TOO_MANY_WAITING,
         RETRACTED,
         UNMATCHED,
@@ -106,6 +107,15 @@ public record WriteAnswer(
                     Code.CONFLICT,
                     "an earlier void with this verdict_id and click_id differs in its " + field
                             + "; a changed verdict needs a new verdict_id");
+        }
+
+        static ItemResult voidCameLater(int index) {
+            return new ItemResult(
+                    index,
+                    Status.REJECTED,
+                    Code.VOID_CAME_LATER,
+                    "it repeats a retract_if_found that found no void, so the void that has come since stands;"
+                            + " the action retract withdraws it");
         }
 
         static ItemResult invalid(int index, String detail) {

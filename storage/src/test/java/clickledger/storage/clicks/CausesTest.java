@@ -73,8 +73,8 @@ class CausesTest {
             LedgerEntry entry = entry(reason, START_MS);
             long count = 0;
             for (long position = 0; position < range.endPosition(); ) {
-                ChangeReads.Causes step = shard.call(
-                        new ChangeReads.ReadCauses(entry, Change.kindsIn(entry, List.of(entry)), range, position, 0));
+                ChangeReads.Causes step = shard.call(new ChangeReads.ReadCauses(
+                        entry, Change.kindsIn(entry, List.of(entry)), range, position, 0, 0));
                 assertThat(step.count()).isLessThan(clicks / 2);
                 count += step.count();
                 position = step.nextPosition();
@@ -97,8 +97,8 @@ class CausesTest {
         Publish.SourceRange range = new Publish.SourceRange(0, end(), START_MS, START_MS);
         LedgerEntry entry = entry(Reason.FRAUD, START_MS);
 
-        ChangeReads.Causes step =
-                shard.call(new ChangeReads.ReadCauses(entry, Change.kindsIn(entry, List.of(entry)), range, 0, 10_000));
+        ChangeReads.Causes step = shard.call(
+                new ChangeReads.ReadCauses(entry, Change.kindsIn(entry, List.of(entry)), range, 0, 10_000, 0));
 
         assertThat(step.listed()).hasSize(500);
         assertThat(ExplanationChecks.causes(shard, entry, range, 10_000))

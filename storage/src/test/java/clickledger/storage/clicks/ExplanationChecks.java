@@ -45,17 +45,20 @@ record ExplanationChecks(LoneShard shard, CountingModel model, long nowMs) {
         for (DeltaBatch batch : batches) {
             Publish.SourceRange range =
                     new Publish.SourceRange(fromPosition, batch.endPosition(), fromMs, batch.throughMs());
-            for (Map.Entry<LedgerEntry, Amounts> sum : entriesOf(batch).entrySet()) {
-                if (fromMs >= nowMs - IdIndex.HISTORY_MS
-                        || isInReach(sum.getKey().windowStartMs())) {
-                    List<Change> causes = causes(shard, sum.getKey(), range, 2);
-                    assertThat(causes.stream().map(Change::delta).reduce(Amounts.ZERO, Amounts::plus))
-                            .as("%s", sum.getKey())
-                            .isEqualTo(sum.getValue());
-                    assertThat(causes).extracting(Change::position).isSorted();
-                    assertThat(causes)
-                            .allMatch(change ->
-                                    (change.verdict() != null) == (sum.getKey().reason() == Reason.FRAUD));
+            for (DeltaBatch.Turn turn : RecordingLedger.turnsOf(batch)) {
+                for (Map.Entry<LedgerEntry, Amounts> sum :
+                        entriesOf(batch, turn).entrySet()) {
+                    if (fromMs >= nowMs - IdIndex.HISTORY_MS
+                            || isInReach(sum.getKey().windowStartMs())) {
+                        List<Change> causes = causes(shard, sum.getKey(), range, 2, turn.number());
+                        assertThat(causes.stream().map(Change::delta).reduce(Amounts.ZERO, Amounts::plus))
+                                .as("%s", sum.getKey())
+                                .isEqualTo(sum.getValue());
+                        assertThat(causes).extracting(Change::position).isSorted();
+                        assertThat(causes)
+                                .allMatch(change -> (change.verdict() != null)
+                                        == (sum.getKey().reason() == Reason.FRAUD));
+                    }
                 }
             }
             fromPosition = batch.endPosition();
@@ -65,10 +68,15 @@ record ExplanationChecks(LoneShard shard, CountingModel model, long nowMs) {
 
     /** All causes of an entry that was published alone, so many at a step. */
     static List<Change> causes(LoneShard shard, LedgerEntry entry, Publish.SourceRange range, int limit) {
+        return causes(shard, entry, range, limit, 0);
+    }
+
+    private static List<Change> causes(
+            LoneShard shard, LedgerEntry entry, Publish.SourceRange range, int limit, long turn) {
         List<Change> causes = new ArrayList<>();
         for (long position = range.fromPosition(); position < range.endPosition(); ) {
-            ChangeReads.Causes step = shard.call(
-                    new ChangeReads.ReadCauses(entry, Change.kindsIn(entry, List.of(entry)), range, position, limit));
+            ChangeReads.Causes step = shard.call(new ChangeReads.ReadCauses(
+                    entry, Change.kindsIn(entry, List.of(entry)), range, position, limit, turn));
             assertThat(step.listed()).hasSize((int) step.count());
             assertThat(step.listed().stream().map(Change::delta).reduce(Amounts.ZERO, Amounts::plus))
                     .isEqualTo(step.total());
@@ -82,10 +90,10 @@ record ExplanationChecks(LoneShard shard, CountingModel model, long nowMs) {
         return eventTimeMs >= nowMs - CountingModel.REACH_MS;
     }
 
-    /** The entries that the batch would make if it were published alone, with their figures apart. */
-    private static Map<LedgerEntry, Amounts> entriesOf(DeltaBatch batch) {
+    /** The entries that a turn of the batch would make if it were published alone, with their figures apart. */
+    private static Map<LedgerEntry, Amounts> entriesOf(DeltaBatch batch, DeltaBatch.Turn turn) {
         Map<LedgerEntry, Amounts> sums = new HashMap<>();
-        for (DeltaRows row = new DeltaRows(batch.rows()); row.next(); ) {
+        for (DeltaRows row = new DeltaRows(turn.rows()); row.next(); ) {
             boolean verdict = row.kind() == DeltaRows.VOID || row.kind() == DeltaRows.REINSTATE;
             Reason reason = verdict ? Reason.FRAUD : row.kind() == DeltaRows.LATE ? Reason.LATE : Reason.ON_TIME;
             Amounts counted =

@@ -119,6 +119,8 @@ class LoggedBoundariesTest {
     private static LoneShard afterRandomTraffic(long seed) {
         Random random = new Random(seed);
         LoneShard leader = shard(SMALL_SEGMENTS);
+        // Its log then has only entries that 0.2.0 had too.
+        leader.formatVersion = 1;
         // Since it never learns of a delivery, its log lets a replay deliver every batch again.
         leader.ledgers.forEach(ledger -> ledger.losingAnswers = true);
         long nowMs = START_MS;

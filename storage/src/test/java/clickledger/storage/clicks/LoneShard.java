@@ -11,6 +11,7 @@ import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.model.Attempt;
@@ -53,6 +54,7 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     OptionalLong wallClockMs = OptionalLong.of(START_MS);
     long clockLagMs;
     boolean diskLow;
+    int formatVersion = FormatVersion.newest();
 
     /** While set, proposals get this in place of an outcome and are not stored. */
     CompletableFuture<Object> proposalResult;
@@ -247,6 +249,11 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     @Override
     public Shards shards() {
         return this;
+    }
+
+    @Override
+    public int formatVersion() {
+        return formatVersion;
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Stands in for a ledger shard: it keeps each batch once, in order. */
 final class RecordingLedger {
@@ -55,9 +56,12 @@ final class RecordingLedger {
     Map<Slice, Sum> sumsThrough(long throughMs) {
         Map<Slice, Sum> sums = new HashMap<>();
         for (DeltaBatch batch : batches) {
-            for (DeltaRows row = new DeltaRows(batch.rows()); row.next(); ) {
-                Slice slice = new Slice(row.advertiserId(), row.adId(), row.minute(), row.billingPeriod(), row.kind());
-                sums.merge(slice, new Sum(row.count(), BigInteger.valueOf(row.costMicros())), Sum::plus);
+            for (DeltaBatch.Turn turn : turnsOf(batch)) {
+                for (DeltaRows row = new DeltaRows(turn.rows()); row.next(); ) {
+                    Slice slice =
+                            new Slice(row.advertiserId(), row.adId(), row.minute(), row.billingPeriod(), row.kind());
+                    sums.merge(slice, new Sum(row.count(), BigInteger.valueOf(row.costMicros())), Sum::plus);
+                }
             }
             if (batch.throughMs() >= throughMs) {
                 break;
@@ -74,6 +78,13 @@ final class RecordingLedger {
 
     private static String text(DeltaBatch batch) {
         return batch.throughMs() + " " + batch.endPosition() + " "
-                + HexFormat.of().formatHex(batch.rows());
+                + turnsOf(batch).stream()
+                        .map(turn -> turn.number() + ":" + HexFormat.of().formatHex(turn.rows()))
+                        .toList();
+    }
+
+    static List<DeltaBatch.Turn> turnsOf(DeltaBatch batch) {
+        return Stream.concat(Stream.of(new DeltaBatch.Turn(0, batch.rows())), batch.laterTurns().stream())
+                .toList();
     }
 }

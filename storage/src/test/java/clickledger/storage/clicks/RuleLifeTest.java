@@ -1,7 +1,5 @@
 package clickledger.storage.clicks;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits and the states of fraud rules, over one real click shard. The simulation covers faults. */
 class RuleLifeTest {
@@ -339,7 +339,9 @@ class RuleLifeTest {
 
         assertThat(outcome(1).state()).isEqualTo(State.DONE);
         assertThat(shard.netClicks()).isEqualTo(5001);
-        assertThat(outcome(1).voidedClicks()).as("with the voids that it had logged").isEqualTo(5000 + 3);
+        assertThat(outcome(1).voidedClicks())
+                .as("with the voids that it had logged")
+                .isEqualTo(5000 + 3);
     }
 
     @Test

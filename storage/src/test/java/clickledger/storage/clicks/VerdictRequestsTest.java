@@ -2,8 +2,10 @@ package clickledger.storage.clicks;
 
 import static clickledger.core.model.ItemStatus.ACCEPTED;
 import static clickledger.core.model.ItemStatus.AMBIGUOUS;
+import static clickledger.core.model.ItemStatus.DUPLICATE;
 import static clickledger.core.model.ItemStatus.NO_VOID;
 import static clickledger.core.model.ItemStatus.TOO_MANY_WAITING;
+import static clickledger.core.model.ItemStatus.UNMATCHED;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.Samples.click;
 import static clickledger.storage.clicks.Samples.retractionOf;
@@ -12,8 +14,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.AdvanceClock;
 import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.explain.Change;
+import clickledger.core.explain.ChangeReads;
+import clickledger.core.io.Header;
+import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.SaveCheckpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,6 +49,70 @@ class VerdictRequestsTest {
 
         assertThat(store(shard, items)).containsExactly(AMBIGUOUS, NO_VOID);
         assertThat(shard.store(voidOf("v", REUSED, LATER_MS))).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void aMissedRetractionMissesAgainAfterACheckpointAndARestart() {
+        LoneShard shard = withTwoClicksOfOneId();
+        Item retraction = new Item(retractionOf("v", REUSED), true);
+        List<Item> items = List.of(retraction, new Item(voidOf("v", REUSED, LATER_MS), false));
+        assertThat(store(shard, items)).containsExactly(NO_VOID, ACCEPTED);
+
+        shard.advanceTo(LATER_MS + 59 * 24 * HOUR_MS);
+        shard.settle();
+        shard.restart();
+
+        assertThat(store(shard, items)).containsExactly(UNMATCHED, DUPLICATE);
+        assertThat(shard.netClicks()).isEqualTo(1);
+        assertThat(shard.store(retraction.verdict())).containsExactly(ACCEPTED);
+        assertThat(store(shard, List.of(retraction))).containsExactly(DUPLICATE);
+        assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    @Test
+    void turnsBeginWithFormatVersion2AndEarlierChangesKeepTheFirst() {
+        LoneShard shard = withTwoClicksOfOneId();
+        shard.formatVersion = 1;
+        store(shard, List.of(new Item(retractionOf("missed", REUSED), true)));
+        shard.store(voidOf("a", REUSED, null), retractionOf("a", REUSED), voidOf("b", REUSED, null));
+        shard.settle();
+        assertThat(shard.log).allMatch(entry -> Header.read(entry, 0).version() == 1);
+
+        shard.formatVersion = 2;
+        shard.store(retractionOf("b", REUSED), voidOf("c", REUSED, null));
+        shard.call(new SaveCheckpoint());
+        shard.settle();
+        shard.restart();
+
+        assertThat(shard.call(new ChangeReads.ReadChanges(REUSED, null)).changes())
+                .extracting(Change::turn)
+                .containsExactly(0L, 0L, 0L, 0L, 1L, 2L);
+        assertThat(shard.ledgers.stream()
+                        .flatMap(ledger -> ledger.batches.stream())
+                        .flatMap(batch -> batch.laterTurns().stream()))
+                .extracting(DeltaBatch.Turn::number)
+                .containsExactly(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aRepeatedRequestChangesNoClick(long seed) {
+        Random random = new Random(seed);
+        LoneShard shard = withTwoClicksOfOneId();
+        for (int request = 0; request < 50; request++) {
+            String verdictId = "v" + request;
+            List<Item> items = Stream.generate(() -> random.nextBoolean()
+                            ? new Item(retractionOf(verdictId, REUSED), true)
+                            : new Item(voidOf(verdictId, REUSED, LATER_MS), false))
+                    .limit(4)
+                    .toList();
+            store(shard, items);
+            long once = shard.netClicks();
+            store(shard, items);
+
+            assertThat(shard.netClicks()).as("%s", items).isEqualTo(once);
+            shard.store(retractionOf(verdictId, REUSED));
+        }
     }
 
     @ParameterizedTest

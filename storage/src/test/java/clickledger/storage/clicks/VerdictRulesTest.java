@@ -181,11 +181,12 @@ class VerdictRulesTest {
     }
 
     @Test
-    void aRetractionThatMustFindItsVoidLeavesNoTraceOtherwise() {
+    void aRetractionThatMustFindItsVoidCancelsNoLaterOne() {
         shard.store(FIRST);
-        List<Verdict> verdicts = List.of(retractionOf("v", "c"), voidOf("v", "c", null), retractionOf("v", "c"));
+        List<Verdict> verdicts =
+                List.of(retractionOf("v", "c"), voidOf("v", "c", null), retractionOf("v", "c"), retractionOf("v", "c"));
         assertThat(LoneShard.statuses(shard.call(new StoreVerdicts(verdicts, List.of(0, 2)))))
-                .containsExactly(NO_VOID, ACCEPTED, ACCEPTED);
+                .containsExactly(NO_VOID, ACCEPTED, UNMATCHED, ACCEPTED);
         assertThat(shard.status().counters().verdicts()).isEqualTo(2);
     }
 

@@ -179,14 +179,14 @@ class LedgerPropertyTest {
                 if (range.fromPosition() < range.endPosition()) {
                     long position = random.nextBoolean() ? range.fromPosition() : range.endPosition() - 1;
                     assertThat(shard.call(new EntryReads.ReadEntriesAt(
-                                            entry.advertiserId(), entry.adId(), entry.minute(), source, position))
+                                            entry.advertiserId(), entry.adId(), entry.minute(), source, position, 0))
                                     .entries())
                             .contains(entry)
                             .allMatch(found -> found.publish() == entry.publish());
                 }
             }
         }
-        assertThat(shard.call(new EntryReads.ReadEntriesAt(17, 4211, 1, 0, Long.MAX_VALUE))
+        assertThat(shard.call(new EntryReads.ReadEntriesAt(17, 4211, 1, 0, Long.MAX_VALUE, 0))
                         .published())
                 .isFalse();
     }

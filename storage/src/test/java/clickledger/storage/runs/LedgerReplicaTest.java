@@ -134,7 +134,7 @@ class LedgerReplicaTest {
     @Test
     void aPublishThatTheLastReleaseLoggedStillNetsThem() {
         byte[] deltas = Delta.pack(List.of(CLICK, CLICK.as(DeltaRows.VOID, DAY), CLICK.as(DeltaRows.REINSTATE, DAY)));
-        Draft netting = new Draft(1, NOON_MS, NOON_MS, List.of(), DAY, List.of(deltas), true, 0, List.of());
+        Draft netting = new Draft(1, NOON_MS, NOON_MS, List.of(), DAY, List.of(deltas), true, 0, List.of(), 0);
 
         assertThat(Publisher.publish(
                                 shard,

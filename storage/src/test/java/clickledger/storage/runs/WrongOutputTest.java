@@ -197,7 +197,7 @@ class WrongOutputTest {
                         entry.setWindow(17, ad, MINUTE);
                         packer.add(entry);
                     }
-                    return packer.finish(new Publish(publish, 0, 0, List.of(), List.of(), 0, List.of()));
+                    return packer.finish(new Publish(publish, 0, 0, List.of(), List.of(), 0, List.of(), 0));
                 })
                 .toList();
         // The row is its cursor's own, and the next is decoded from it.

@@ -16,13 +16,7 @@ import java.util.Set;
 record EntriesNeverChange(Evidence evidence, Findings findings) {
     private record Ad(long advertiser, long ad) {}
 
-    private record Bucket(Window window, LocalDate billingPeriod, String reason) {
-        static Bucket of(Window window, LocalDate billingPeriod, String reason, Set<Window> mayNet) {
-            boolean netted =
-                    mayNet.contains(window) && Set.of("fraud", "reinstated").contains(reason);
-            return new Bucket(window, billingPeriod, netted ? "fraud or reinstated" : reason);
-        }
-    }
+    private record Bucket(Window window, LocalDate billingPeriod, String reason) {}
 
     void check() {
         List<LedgerRead> reads = evidence.all(LedgerRead.class);
@@ -77,32 +71,17 @@ record EntriesNeverChange(Evidence evidence, Findings findings) {
                 });
     }
 
-    /** Only where a click turned void twice can separate entries take a total below zero, so one may net them. */
-    private Set<Window> windowsThatMayNet() {
-        Set<List<Object>> voidedClicks = new HashSet<>();
-        Set<Window> windows = new HashSet<>();
-        for (Change change : evidence.recount.changes()) {
-            if (change.delta().voided() > 0
-                    && !voidedClicks.add(
-                            List.of(change.window(), change.cause().item().clickId()))) {
-                windows.add(change.window());
-            }
-        }
-        return windows;
-    }
-
     private void checkAgainstRecount() {
-        Set<Window> mayNet = windowsThatMayNet();
         Evidence.requireEqual(
                 findings,
                 Rule.ENTRIES_EQUAL_RECOUNT,
                 Evidence.sum(
                         evidence.finalEntries().stream(),
-                        entry -> Bucket.of(entry.window(), entry.billingPeriod(), entry.reason(), mayNet),
+                        entry -> new Bucket(entry.window(), entry.billingPeriod(), entry.reason()),
                         Entry::delta),
                 Evidence.sum(
                         evidence.changes(),
-                        change -> Bucket.of(change.window(), change.billingPeriod(), change.reason(), mayNet),
+                        change -> new Bucket(change.window(), change.billingPeriod(), change.reason()),
                         Change::delta));
     }
 }

@@ -152,6 +152,6 @@ final class Lane {
     }
 
     private static long bytesOf(DeltaBatch batch) {
-        return (long) BATCH_OVERHEAD_BYTES + batch.rows().length;
+        return BATCH_OVERHEAD_BYTES + batch.bytes();
     }
 }

@@ -1,11 +1,13 @@
 package clickledger.core.clicks.salting;
 
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.Sums;
 import clickledger.core.model.ClusterSpec;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Makes a replica's changes into batches. The leader sums them as they come. A follower only holds them, and drops a batch
@@ -16,7 +18,8 @@ public final class Batches {
     private static final int SAMPLED_CHANGES = 4096;
 
     /** A closed batch whose changes are held, up to {@code heldEnd}. */
-    private record Unsummed(long number, long throughMs, long endPosition, long heldEnd) {}
+    private record Unsummed(
+            long number, long throughMs, long endPosition, long heldEnd, List<List<DeltaBatch.Turn>> turns) {}
 
     private final ClusterSpec spec;
     private final HeavyHitters heavyHitters;
@@ -24,6 +27,8 @@ public final class Batches {
 
     /** Empty while {@link #holding}. */
     private OpenBatch open;
+
+    private final LaterTurns later;
 
     private boolean of020;
 
@@ -39,6 +44,7 @@ public final class Batches {
         this.heavyHitters = heavyHitters;
         this.onBatch = onBatch;
         open = new OpenBatch(spec, OpenBatch.SLOT_BITS);
+        later = new LaterTurns(spec.ledgerShards());
     }
 
     /** Says whether the next changes come from a log of 0.2.0. That may change only while the open batch is empty. */
@@ -62,11 +68,21 @@ public final class Batches {
         }
     }
 
+    /** The same for a change of any {@link DeltaBatch.Turn turn}. */
+    public void add(long turn, long advertiserId, long adId, int minute, int billingPeriod, int kind, long costMicros) {
+        if (turn == 0) {
+            add(advertiserId, adId, minute, billingPeriod, kind, costMicros);
+        } else {
+            DeltaRows.append(
+                    later.rowsFor(advertiserId, turn), advertiserId, adId, minute, billingPeriod, kind, 1, costMicros);
+        }
+    }
+
     public void close(long number, long throughMs, long endPosition) {
         if (holding) {
-            unsummed.add(new Unsummed(number, throughMs, endPosition, held.end()));
+            unsummed.add(new Unsummed(number, throughMs, endPosition, held.end(), later.close()));
         } else {
-            onBatch.accept(open.close(number, throughMs, endPosition));
+            give(open.close(number, throughMs, endPosition), later.close());
         }
         holding = !leading;
         changes = 0;
@@ -75,7 +91,7 @@ public final class Batches {
     /** Whether to close the open batch now. Only its sums tell, so this makes them. */
     public boolean isFull() {
         sumAll();
-        return open.isFull();
+        return open.isFull() || later.isFull();
     }
 
     public void lead(boolean nowLeading) {
@@ -92,7 +108,7 @@ public final class Batches {
         while (!unsummed.isEmpty() && unsummed.getFirst().number() <= number) {
             Unsummed batch = unsummed.removeFirst();
             held.moveUntil(batch.heldEnd(), open);
-            onBatch.accept(open.close(batch.number(), batch.throughMs(), batch.endPosition()));
+            give(open.close(batch.number(), batch.throughMs(), batch.endPosition()), batch.turns());
         }
     }
 
@@ -107,6 +123,12 @@ public final class Batches {
     public RowCounts takeCounts() {
         sumAll();
         return open.takeCounts();
+    }
+
+    private void give(List<DeltaBatch> parts, List<List<DeltaBatch.Turn>> turns) {
+        onBatch.accept(IntStream.range(0, parts.size())
+                .mapToObj(shard -> parts.get(shard).withTurns(turns.get(shard)))
+                .toList());
     }
 
     private void sumAll() {

@@ -114,7 +114,7 @@ public final class VerdictHistory {
         key.click = null;
         retell(key, voided -> voided.withdrawnAt(now));
         if (click != null && standing.computeIfPresent(click, (_, voids) -> voids == 1 ? null : voids - 1) == null) {
-            changes.reinstated(click);
+            changes.reinstated(click, turnAt(click, now));
         }
         return tell(now, ItemStatus.ACCEPTED, true);
     }
@@ -226,8 +226,12 @@ public final class VerdictHistory {
         key.click = click;
         retell(key, voided -> voided.standingOn(click, now));
         if (standing.merge(click, 1L, Long::sum) == 1) {
-            changes.voided(click);
+            changes.voided(click, turnAt(click, now));
         }
+    }
+
+    private long turnAt(Charge click, Moment now) {
+        return VerdictStory.turnAt(told, click.eventTimeMs(), now.position());
     }
 
     private ItemStatus tell(Moment now, ItemStatus status, boolean mayChangeClick) {

@@ -90,6 +90,24 @@ public record VerdictStory(List<ToldVerdict> verdicts, List<Charge> voidClicks) 
         return flips;
     }
 
+    /**
+     * The turn of a click's flip at a position: how many of its voids were withdrawn before. So it never falls, and rises
+     * after each reinstatement. Once verdicts go untold, the position does the same. Later verdicts don't change it.
+     */
+    public static long turnAt(List<ToldVerdict> verdicts, long eventTimeMs, long position) {
+        if (verdicts.size() >= VerdictHistory.MAX_TOLD
+                && verdicts.getLast().stored().position() < position) {
+            return position;
+        }
+        long turn = 0;
+        for (ToldVerdict told : verdicts) {
+            boolean ofClick =
+                    told.click() == null ? told.waitedUntold() : told.click().eventTimeMs() == eventTimeMs;
+            turn += ofClick && told.withdrawn() != null && told.withdrawn().position() < position ? 1 : 0;
+        }
+        return turn;
+    }
+
     private static boolean waitedFor(ToldVerdict told, Moment clicked) {
         return told.waitedUntold()
                 && told.stored().position() < clicked.position()

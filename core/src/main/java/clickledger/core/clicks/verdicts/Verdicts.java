@@ -11,9 +11,11 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -55,6 +57,7 @@ public final class Verdicts {
         private final long stampMs;
         private @Nullable VerdictHistory copy;
         private long waitingVoids;
+        private final Set<String> misses = new LinkedHashSet<>();
 
         private Rehearsal(String clickId, long stampMs) {
             this.clickId = clickId;
@@ -80,6 +83,23 @@ public final class Verdicts {
         /** Whether a retraction would only repeat another. */
         public boolean holdsRetraction(Verdict retraction) {
             return keyOf(retraction).holdsRetractionAt(stampMs);
+        }
+
+        /** Whether a retraction that was to be stored only with its void has come before, and was not stored. */
+        public boolean hasMissed(Verdict retraction) {
+            String name = missName(retraction);
+            return misses.contains(name)
+                    || load(name, stampMs).keys.values().stream().anyMatch(key -> key.holdsRetractionAt(stampMs));
+        }
+
+        /** From now on the answers are as if this miss were noted. */
+        public void assumeMiss(Verdict retraction) {
+            misses.add(missName(retraction));
+        }
+
+        /** For {@link Verdicts#noteMisses}. */
+        public Set<String> assumedMisses() {
+            return misses;
         }
 
         public long waitingVoids() {
@@ -134,6 +154,13 @@ public final class Verdicts {
         id.history = HistoryCodec.decode(right.history(), stampMs);
         id.changed = true;
         commit(stampMs);
+    }
+
+    /** Each is kept apart from its click id's history, which must follow from the archive alone. */
+    public void noteMisses(List<String> names, long stampMs) {
+        VerdictHistory miss = new VerdictHistory();
+        miss.key(new UUID(0, 0)).lastRetractionMs = stampMs;
+        names.forEach(name -> put(name, miss, stampMs, NOT_WAITING, NOT_WAITING));
     }
 
     public Rejudging rejudging(IdHistory rows, Moment now) {
@@ -215,8 +242,16 @@ public final class Verdicts {
         return history.key(keyId);
     }
 
-    /** A shed key is stored as the history of a name that no click id can have. */
     private static String shedName(String clickId, UUID keyId) {
-        return "\n" + Sha256.hex(List.of((keyId + clickId).getBytes(US_ASCII))).substring(0, 32);
+        return nameApart(keyId + clickId);
+    }
+
+    private static String missName(Verdict retraction) {
+        return nameApart("missed " + VerdictKey.idOf(retraction.verdictId()) + retraction.clickId());
+    }
+
+    /** A shed key or a miss is stored as the history of a name that no click id can have. */
+    private static String nameApart(String text) {
+        return "\n" + Sha256.hex(List.of(text.getBytes(US_ASCII))).substring(0, 32);
     }
 }

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Turns a publish's deltas into at most four entries for each window and billing period: on time, late, fraud and
  * reinstated. This is also where a hot ad's salted partial counts are merged.
  *
- * <p>A click is never billed later than its void, so in that order no total turns negative, unless a click was
- * reinstated and voided again within the publish. If that would show, the two kinds of verdict share one entry.
+ * <p>A click is never billed later than its void, and a void that follows its reinstatement has a later turn, and so
+ * another publish. In that order no total turns negative. Batches of format version 1 tell no turns: where a total
+ * would turn negative there, the two kinds of verdict share one entry.
  */
 final class DeltaCoalescer {
     private final SortedDeltas deltas;

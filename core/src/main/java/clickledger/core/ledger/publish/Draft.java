@@ -21,4 +21,5 @@ public record Draft(
         List<byte[]> deltas,
         boolean netsVerdicts,
         int round,
-        List<Adjustment> adjustments) {}
+        List<Adjustment> adjustments,
+        long turn) {}

@@ -125,7 +125,8 @@ public final class Publisher {
                 draft.sources(),
                 links,
                 draft.round(),
-                draft.adjustments());
+                draft.adjustments(),
+                draft.turn());
         return new Result(packer.finish(publish), chains);
     }
 }

@@ -19,6 +19,7 @@ import clickledger.core.ledger.store.Selection;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /** An advertiser's entries, the feed of all entries, and the publish behind an entry. */
@@ -102,21 +103,37 @@ public final class EntryQueries {
     }
 
     public static EntriesAt entriesAt(View view, ReadEntriesAt request) {
-        long low = 1;
+        long first = firstPublish(view, 1, number -> endPosition(view, number, request.source()) > request.position());
+        if (first > view.lastPublish()) {
+            return new EntriesAt(false, List.of());
+        }
+        List<Publish.SourceRange> sources = publish(view, first).sources();
+        Predicate<Publish> isBeside = other -> other.sources().equals(sources);
+        long found = firstPublish(view, first, number -> {
+            Publish other = publish(view, number);
+            return !isBeside.test(other) || other.turn() >= request.turn();
+        });
+        boolean hasTurn = found <= view.lastPublish()
+                && isBeside.test(publish(view, found))
+                && publish(view, found).turn() == request.turn();
+        Place window = new Place(request.advertiserId(), request.adId(), request.minute(), 0);
+        return new EntriesAt(
+                true, hasTurn ? ofWindow(view, window, row -> row.publish == found, Integer.MAX_VALUE) : List.of());
+    }
+
+    /** The first from a number on that passes a test which all later ones pass too, or one past the last. */
+    private static long firstPublish(View view, long from, LongPredicate passes) {
+        long low = from;
         long high = view.lastPublish() + 1;
         while (low < high) {
             long middle = (low + high) >>> 1;
-            if (endPosition(view, middle, request.source()) > request.position()) {
+            if (passes.test(middle)) {
                 high = middle;
             } else {
                 low = middle + 1;
             }
         }
-        long publish = low;
-        Place window = new Place(request.advertiserId(), request.adId(), request.minute(), 0);
-        return new EntriesAt(
-                publish <= view.lastPublish(),
-                ofWindow(view, window, row -> row.publish == publish, Integer.MAX_VALUE));
+        return low;
     }
 
     /** How far a source was published with this publish. One of adjustments takes nothing from any source. */

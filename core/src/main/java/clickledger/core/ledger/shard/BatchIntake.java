@@ -30,6 +30,9 @@ final class BatchIntake {
     /** A publish can only follow a whole entry, so this is by how much it may pass its limits. One batch may be larger. */
     private static final int GATHERED_BYTES = 4 << 20;
 
+    /** Each turn becomes a run in memory, so these are bounded apart. One batch may have more. */
+    private static final int MAX_TURNS = 1000;
+
     private static final int MAX_WAITING_PER_SOURCE = 4;
     /** A bound on a batch's encoding beside its rows, so that very many empty batches also fill an entry. */
     private static final int BATCH_OVERHEAD_BYTES = 128;
@@ -50,9 +53,7 @@ final class BatchIntake {
 
     private record Delivery(DeliverBatches request, long arrivedMs, CompletableFuture<Applied> answer) {
         long bytes() {
-            return request.batches().stream()
-                    .mapToLong(batch -> batch.rows().length)
-                    .sum();
+            return request.batches().stream().mapToLong(DeltaBatch::bytes).sum();
         }
     }
 
@@ -71,7 +72,7 @@ final class BatchIntake {
         if (source < 0 || source >= context.spec().clickShards()) {
             throw new Refusal(Refusal.Code.INVALID, "there is no click shard " + source);
         }
-        if (request.batches().stream().anyMatch(batch -> batch.rows().length > DeltaBatch.MAX_ROW_BYTES)) {
+        if (request.batches().stream().anyMatch(batch -> batch.bytes() > DeltaBatch.MAX_ROW_BYTES)) {
             throw new Refusal(Refusal.Code.INVALID, "a batch of click shard " + source + " is too large for the log");
         }
         if (request.batches().isEmpty() || request.batches().getLast().number() <= positions.lastBatch(source)) {
@@ -151,6 +152,7 @@ final class BatchIntake {
         List<SourcedBatch> batches = new ArrayList<>();
         List<Delivery> taken = new ArrayList<>();
         long rowBytes = 0;
+        int turns = positions.pendingTurns();
         boolean full = false;
         while (!full && !waiting.isEmpty()) {
             taken.add(waiting.removeFirst());
@@ -159,14 +161,15 @@ final class BatchIntake {
                 if (batch.number() != reached.get(source).batch() + 1) {
                     continue;
                 }
-                long entryBytes = rowBytes + batch.rows().length + (long) batches.size() * BATCH_OVERHEAD_BYTES;
-                if (entryBytes > GATHERED_BYTES && !batches.isEmpty()) {
+                long entryBytes = rowBytes + batch.bytes() + (long) batches.size() * BATCH_OVERHEAD_BYTES;
+                if ((entryBytes > GATHERED_BYTES || turns >= MAX_TURNS) && !batches.isEmpty()) {
                     full = true;
                     break;
                 }
                 batches.add(new SourcedBatch(source, batch));
                 reached.set(source, Positions.after(reached.get(source), batch));
-                rowBytes += batch.rows().length;
+                rowBytes += batch.bytes();
+                turns += batch.laterTurns().size();
             }
         }
         if (full) {
@@ -175,9 +178,8 @@ final class BatchIntake {
         taken.forEach(delivery -> count(delivery, -1));
         PublishPace.Prospect prospect =
                 new PublishPace.Prospect(positions.pendingBytes() + rowBytes, writer.load(), reached);
-        submit(
-                new Gather(batches, pace.decide(context.loop().elapsedMs(), positions.watermarkMs(), prospect), true),
-                taken);
+        boolean publish = pace.decide(context.loop().elapsedMs(), positions.watermarkMs(), prospect);
+        submit(new Gather(batches, publish || turns >= MAX_TURNS, true), taken);
     }
 
     private void submit(Gather command, List<Delivery> taken) {

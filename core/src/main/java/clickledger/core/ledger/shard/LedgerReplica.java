@@ -5,6 +5,7 @@ import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.SourcePosition;
+import clickledger.core.ledger.publish.Draft;
 import clickledger.core.ledger.shard.LedgerCommand.Close;
 import clickledger.core.ledger.shard.LedgerCommand.Correct;
 import clickledger.core.ledger.shard.LedgerCommand.Gather;
@@ -94,7 +95,7 @@ public final class LedgerReplica implements Replica {
                 if (positions.standsAt(correct.period(), correct.basedOn())
                         && !correct.adjustments().isEmpty()) {
                     publish();
-                    writer.publish(positions.adjust(correct.period(), correct.round(), correct.adjustments()));
+                    writer.publish(List.of(positions.adjust(correct.period(), correct.round(), correct.adjustments())));
                     context.mended(
                             Derived.COUNTS,
                             "the recount corrected " + correct.adjustments().size() + " windows of "
@@ -119,7 +120,12 @@ public final class LedgerReplica implements Replica {
     }
 
     private void publish() {
-        positions.publish().ifPresentOrElse(writer::publish, () -> writer.moveWatermark(positions.watermarkMs()));
+        List<Draft> drafts = positions.publish();
+        if (drafts.isEmpty()) {
+            writer.moveWatermark(positions.watermarkMs());
+        } else {
+            writer.publish(drafts);
+        }
     }
 
     /** The choice depends on the log alone, so that all replicas write the same files. */

@@ -6,12 +6,14 @@ import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.publish.Draft;
 import clickledger.core.ledger.publish.PendingSums;
 import clickledger.core.ledger.publish.Publisher;
+import clickledger.core.ledger.store.Run;
 import clickledger.core.ledger.store.RunStore;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Claim;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.ReplicaContext;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -86,17 +88,29 @@ final class LedgerWriter {
         return load;
     }
 
-    void publish(Draft draft) {
+    /** The drafts share a watermark, which holds only with all of them, so they become visible together. */
+    void publish(List<Draft> together) {
         load = PendingSums.Load.NONE;
         drafts++;
-        publishing.add(() -> runSet.read(
-                        context.loop()::background,
-                        view -> Publisher.publish(context, draft, sums, chains, view.runs(), store))
-                .thenAccept(result -> {
-                    chains = new TreeMap<>(result.chains());
-                    runSet.add(result.run(), draft.watermarkMs());
-                    attestChains(draft.number());
+        publishing.add(() -> runSet.read(context.loop()::background, view -> publish(together, view.runs()))
+                .thenAccept(made -> {
+                    chains = new TreeMap<>(made.chains());
+                    runSet.add(made.runs(), together.getLast().watermarkMs());
+                    attestChains(together.getLast().number());
                 }));
+    }
+
+    private record Published(List<Run> runs, Map<Integer, Chain> chains) {}
+
+    private Published publish(List<Draft> together, List<Run> earlier) {
+        List<Run> runs = new ArrayList<>(earlier);
+        Map<Integer, Chain> heads = chains;
+        for (Draft draft : together) {
+            Publisher.Result result = Publisher.publish(context, draft, sums, heads, runs, store);
+            runs.add(result.run());
+            heads = result.chains();
+        }
+        return new Published(runs.subList(earlier.size(), runs.size()), heads);
     }
 
     /** A head covers all of its period's entries so far, so a wrong one shows in every later comparison. */

@@ -9,7 +9,6 @@ import clickledger.core.model.ClusterSpec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -23,6 +22,8 @@ final class Positions {
     private final SortedMap<Integer, Long> adjustments;
     private List<SourcePosition> published;
     private List<byte[]> unsummed = new ArrayList<>();
+    private final SortedMap<Long, List<byte[]>> laterTurns = new TreeMap<>();
+    private boolean hasFirstTurn;
     private long unsummedBytes;
     private long pendingBytes;
     private long appliedBytes;
@@ -80,9 +81,13 @@ final class Positions {
         if (batch.rows().length > 0) {
             unsummed.add(batch.rows());
             unsummedBytes += batch.rows().length;
-            pendingBytes += batch.rows().length;
-            appliedBytes += batch.rows().length;
+            hasFirstTurn = true;
         }
+        for (DeltaBatch.Turn turn : batch.laterTurns()) {
+            laterTurns.computeIfAbsent(turn.number(), _ -> new ArrayList<>()).add(turn.rows());
+        }
+        pendingBytes += batch.bytes();
+        appliedBytes += batch.bytes();
     }
 
     static SourcePosition after(SourcePosition position, DeltaBatch batch) {
@@ -90,8 +95,8 @@ final class Positions {
                 batch.number(), Math.max(position.throughMs(), batch.throughMs()), batch.endPosition());
     }
 
-    /** Moves the watermark, and hands over the pending deltas if there are any. */
-    Optional<Draft> publish() {
+    /** Moves the watermark, and hands over the pending deltas, as one draft for each turn that has any. */
+    List<Draft> publish() {
         watermarkMs = lowestThroughMs(sources);
         List<SourceRange> ranges = new ArrayList<>();
         for (int source = 0; source < sources.size(); source++) {
@@ -100,20 +105,29 @@ final class Positions {
             ranges.add(new SourceRange(from.endPosition(), to.endPosition(), from.throughMs(), to.throughMs()));
         }
         published = List.copyOf(sources);
-        if (pendingBytes == 0) {
-            return Optional.empty();
+        List<Draft> drafts = new ArrayList<>();
+        if (hasFirstTurn) {
+            drafts.add(draft(ranges, takeUnsummed(), 0));
         }
+        laterTurns.forEach((turn, deltas) -> drafts.add(draft(ranges, deltas, turn)));
+        laterTurns.clear();
+        hasFirstTurn = false;
         pendingBytes = 0;
-        return Optional.of(new Draft(
+        return drafts;
+    }
+
+    private Draft draft(List<SourceRange> ranges, List<byte[]> deltas, long turn) {
+        return new Draft(
                 ++publishes,
                 watermarkMs,
                 recordedAtMs(),
                 ranges,
                 closedThrough + 1,
-                takeUnsummed(),
+                deltas,
                 netsVerdicts,
                 0,
-                List.of()));
+                List.of(),
+                turn);
     }
 
     /** Hands over the pending deltas that have not been handed over yet. */
@@ -130,7 +144,8 @@ final class Positions {
 
     Draft adjust(int period, int round, List<Adjustment> added) {
         adjustments.merge(period, (long) added.size(), Long::sum);
-        return new Draft(++publishes, watermarkMs, recordedAtMs(), List.of(), period, List.of(), false, round, added);
+        return new Draft(
+                ++publishes, watermarkMs, recordedAtMs(), List.of(), period, List.of(), false, round, added, 0);
     }
 
     /** Whether the period is open, drained, and has had exactly so many adjustments. */
@@ -164,6 +179,10 @@ final class Positions {
 
     long pendingBytes() {
         return pendingBytes;
+    }
+
+    int pendingTurns() {
+        return laterTurns.size();
     }
 
     long appliedBytes() {

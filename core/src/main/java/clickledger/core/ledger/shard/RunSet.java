@@ -74,8 +74,8 @@ final class RunSet {
         return read.apply(held.view()).whenComplete((_, _) -> held.readers().decrementAndGet());
     }
 
-    void add(Run run, long watermarkMs) {
-        inMemory.add(run);
+    void add(List<Run> runs, long watermarkMs) {
+        inMemory.addAll(runs);
         show(watermarkMs);
     }
 

@@ -100,8 +100,8 @@ class HistoryCodecTest implements VoidChanges {
     }
 
     @Override
-    public void voided(Charge click) {}
+    public void voided(Charge click, long turn) {}
 
     @Override
-    public void reinstated(Charge click) {}
+    public void reinstated(Charge click, long turn) {}
 }
