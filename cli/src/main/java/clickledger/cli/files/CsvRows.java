@@ -179,11 +179,12 @@ final class CsvRows implements RowSource {
     }
 
     private void hand(List<String> values, Listener listener) {
-        if (values.stream().anyMatch(this::swallowsRows)) {
+        if (IntStream.range(0, values.size()).anyMatch(column -> swallowsRows(column, values.get(column)))) {
             listener.badRow(
                     line,
                     "a quote (\") opens a value here that runs over what look like more rows, and none of them was"
-                            + " read; double the quotes within a value, and put it in quotes");
+                            + " read; double the quotes within a value, or if it does have several lines,"
+                            + " begin it with an apostrophe (')");
         } else if (isTooLong(values)) {
             listener.badRow(line, "it has more values than the header has columns; quote any with a " + separator);
         } else {
@@ -205,10 +206,16 @@ final class CsvRows implements RowSource {
     }
 
     /** Two stray quotes in one column make valid CSV of the rows between them, with a row's separators in one value. */
-    private boolean swallowsRows(String value) {
-        return CsvGuard.hasLineBreak(value)
-                && !CsvGuard.isGuarded(false, value)
-                && value.chars().filter(c -> c == separator).count() >= header.namedWidth() - 1;
+    private boolean swallowsRows(int column, String value) {
+        if (!CsvGuard.hasLineBreak(value) || CsvGuard.isGuarded(false, value)) {
+            return false;
+        }
+        String laterLines = LINE_BREAK.split(value, 2)[1];
+        return separatorsIn(value) >= header.namedWidth() - 1 && separatorsIn(laterLines) >= column;
+    }
+
+    private long separatorsIn(String text) {
+        return text.chars().filter(c -> c == separator).count();
     }
 
     /**

@@ -5,6 +5,7 @@ import clickledger.cluster.machine.GivingWay;
 import clickledger.cluster.machine.SystemMessages;
 import clickledger.server.node.Node;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -43,8 +44,14 @@ public final class NodeCommand implements Callable<Integer> {
     public static void run(NodeConfig config, Node.Environment environment) throws IOException, InterruptedException {
         SystemMessages.useEnglish();
         Node node = Node.start(config, environment);
+        LogStream log = new LogStream(System.err);
+        System.setErr(new PrintStream(log, true, System.err.charset()));
         GivingWay.start();
-        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+        Runnable stop = () -> {
+            node.close();
+            log.drain();
+        };
+        Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
         Thread.currentThread().join();
     }
 }

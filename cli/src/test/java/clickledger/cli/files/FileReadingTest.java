@@ -245,6 +245,13 @@ class FileReadingTest {
     }
 
     @Test
+    void aReasonMayHaveACommaAndASecondLine() throws IOException {
+        assertThat(run("void", "click_id,reason\na,\"Click farm, Dhaka.\nSee FR-1021\"\n", UTF_8))
+                .isZero();
+        assertThat(out.toString()).contains("Click farm, Dhaka.\\nSee FR-1021");
+    }
+
+    @Test
     void aLineThatMayBeAHeaderOrARowIsNeverGuessed() throws IOException {
         String rows = """
                 click_id,reason,verdict_id
