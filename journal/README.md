@@ -13,7 +13,7 @@ describes the product as it is. "The trials" are small programs that timed singl
 | Staying up | [A Raft core of our own](consensus.md) · [The replication library that it replaced](replication-library.md) · [A log of our own](raft-log.md) · [Disk identity](disk-identity.md) · [Cluster time](2027-01-06-cluster-time.md) · [Changing the nodes](membership.md) · [Backup](backup.md) · [A backup as one moment](2027-01-06-backup-moment.md) · [A nightly backup after five years](2027-01-06-old-backups.md) · [Retention](retention.md) · [Scrubbing and moving five years of files](2027-01-06-scrubbing.md) · [Sharing a cold folder](2027-01-06-cold-folder.md) · [Following the deployment guide](deployment.md) · [A node without /tmp](2027-01-06-native-libraries.md) |
 | Changing | [The layout](2027-01-06-layout.md) · [Named formats](2027-01-06-named-formats.md) · [Logged rolls](2027-01-06-logged-rolls.md) · [Upgrades without a stop](2027-01-06-rolling-upgrades.md) |
 | Checking | [The simulation](simulation.md) · [Checking the Raft core](2027-01-06-consensus-checks.md) · [Mutation testing](2027-01-06-mutation-testing.md) · [The fault tests](fault-tests.md) · [The load generator and the client](load-generator.md) |
-| Speed | [The baseline](baseline.md) · [Step by step](speed.md) · [The click path](click-path-speed.md) · [The leader decides](leader-decides.md) · [Id lookups](2027-01-06-id-lookups.md) · [Parquet a page at a time](2027-01-06-parquet-pages.md) · [Sums, verdicts and the ledger's passes](2027-01-06-sums.md) · [The JVM](jvm.md) · [Scale](scale.md) |
+| Speed | [The baseline](baseline.md) · [Step by step](speed.md) · [The click path](click-path-speed.md) · [The leader decides](leader-decides.md) · [Id lookups](2027-01-06-id-lookups.md) · [Parquet a page at a time](2027-01-06-parquet-pages.md) · [Sums, verdicts and the ledger's passes](2027-01-06-sums.md) · [The JVM](jvm.md) · [Scale](scale.md) · [The figures of 0.2.0](release-0.2.0-figures.md) |
 
 [experiments/](experiments/) has the scripts behind some of the figures, and designs that were built and lost. None of it is part
 of the build.
