@@ -36,7 +36,9 @@ class MembershipTest {
             cluster.store("/v1/clicks", clicks);
 
             nodes("add", "--no-wait");
-            assertThat(replicasOn(nodes("add"), 5))
+            nodes("drain", "4", "--no-wait");
+            nodes("add", "--no-wait");
+            assertThat(replicasOn(nodes("resume", "4"), 5))
                     .as("five nodes get five replicas")
                     .isEqualTo(7);
             assertThat(run("drain", "5").err()).contains("5 replicas need as many active nodes");

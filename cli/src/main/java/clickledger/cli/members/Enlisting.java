@@ -10,12 +10,10 @@ import clickledger.cli.node.AdminFolder;
 import clickledger.cli.node.NodeAddress;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.http.BaseUrl;
-import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
-import clickledger.cluster.config.Tolerance;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
@@ -55,7 +53,7 @@ final class Enlisting {
                 throw new ConfigException("name the new node's host");
             }
             requireFree(address);
-            keepAnyMinority(enlist(NodeProgress.PATH, address, 0), ClusterDefinition.read(directory));
+            enlist(NodeProgress.PATH, address, 0);
             return;
         }
         requireNo(address);
@@ -68,7 +66,6 @@ final class Enlisting {
         RosterCopy.write(node.configDir(), addresses(nodes));
         SeenTokens.forget(new LocalDisk(node.configDir()));
         node.start(Launch.PLAIN);
-        keepAnyMinority(nodes, ClusterDefinition.read(node.configDir()));
     }
 
     void replace(int id, @Nullable NodeAddress address) throws IOException {
@@ -141,27 +138,7 @@ final class Enlisting {
         }
     }
 
-    /** A cluster that survived any minority of its nodes goes on doing so, unless its operator chose the number of replicas. */
-    private void keepAnyMinority(JsonNode nodes, ClusterDefinition cluster) {
-        int active = (int) nodes.get("nodes")
-                .valueStream()
-                .filter(node -> text(node, "duty").equals("active"))
-                .count();
-        int replicas = nodes.get("replicas").intValue();
-        int safe = Tolerance.replicasForAnyMinority(active);
-        if (!cluster.settings().containsKey(Setting.REPLICAS.name())
-                && replicas >= Tolerance.replicasForAnyMinority(active - 1)
-                && safe > Math.max(2, replicas)
-                && safe <= Tolerance.MAX_REPLICAS) {
-            client.postRepeatable("/v1/replicas", Map.of("replicas", safe));
-            replicas = safe;
-            common.output.progress(
-                    "each shard now gets %d replicas; to have fewer, run: clickledger nodes replicas N", safe);
-        }
-        common.output.progress("the cluster will survive the loss of any %d of %d nodes", (replicas - 1) / 2, active);
-    }
-
-    private JsonNode enlist(String path, NodeAddress address, int generation) throws IOException {
+    private void enlist(String path, NodeAddress address, int generation) throws IOException {
         Path out = machine.out == null ? null : machine.out.toAbsolutePath().normalize();
         if (out == null || !Files.notExists(out, LinkOption.NOFOLLOW_LINKS)) {
             throw new ConfigException("--out must name a new folder for the node's configuration");
@@ -187,7 +164,6 @@ final class Enlisting {
         admin.writeUrls(addresses(nodes).members());
         common.output.progress(
                 "node %d: move %s to %s, and run: clickledger node --config DIR", id, out, address.host());
-        return nodes;
     }
 
     private static void requireNo(@Nullable NodeAddress address) {

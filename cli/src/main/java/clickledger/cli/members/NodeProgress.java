@@ -2,6 +2,8 @@ package clickledger.cli.members;
 
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
+import clickledger.cluster.config.Member;
+import clickledger.cluster.config.Tolerance;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -42,6 +44,24 @@ final class NodeProgress {
             }
             LockSupport.parkNanos(INTERVAL.toNanos());
         }
+    }
+
+    static void sayWhatSurvives(JsonNode nodes, Output output) {
+        List<Member> staying = nodes.get("nodes")
+                .valueStream()
+                .filter(node -> !text(node, "duty").equals("leaving"))
+                .map(node -> new Member(node.get("id").intValue(), "", "", text(node, "zone")))
+                .toList();
+        List<List<Integer>> targets = nodes.get("shards")
+                .valueStream()
+                .map(shard -> shard.get("target")
+                        .valueStream()
+                        .map(JsonNode::intValue)
+                        .toList())
+                .toList();
+        output.progress(
+                "with %s replicas of each shard in place, the cluster survives %s",
+                nodes.get("replicas"), Tolerance.of(targets, staying).inWords());
     }
 
     static void print(JsonNode nodes, Output output) {

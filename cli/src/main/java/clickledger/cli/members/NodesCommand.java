@@ -127,6 +127,7 @@ public final class NodesCommand {
     private static JsonNode run(Common common, Change change) throws IOException {
         try (ClickLedgerClient client = common.cluster.client().open()) {
             change.make(client);
+            NodeProgress.sayWhatSurvives(client.get(NodeProgress.PATH), common.output);
             JsonNode nodes = common.noWait ? client.get(NodeProgress.PATH) : NodeProgress.await(client, common.output);
             NodeProgress.print(nodes, common.output);
             return nodes;

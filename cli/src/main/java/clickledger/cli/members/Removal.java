@@ -19,7 +19,7 @@ final class Removal {
                 .filter(node -> text(node, "duty").equals("active")
                         && !ids.contains(node.get("id").intValue()))
                 .count();
-        int replicas = nodes.get("replicas").intValue();
+        int replicas = nodes.path("fewest_nodes").asInt(nodes.get("replicas").intValue());
         if (staying < replicas) {
             throw new ConfigException(replicas + " replicas need as many active nodes, but there would be " + staying
                     + "; no node was removed. To go on with fewer, first run: clickledger nodes replicas N");

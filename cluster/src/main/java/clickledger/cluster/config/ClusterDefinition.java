@@ -110,17 +110,14 @@ public record ClusterDefinition(
                 FormatVersion.newest());
     }
 
-    /** Where one zone has about half of the nodes, no choice survives both that zone and any minority of the nodes. */
     private static void requireNoZoneSacrificed(ClusterSpec spec, List<Member> founders, int replicas) {
-        Tolerance most = Tolerance.of(spec, founders, replicas);
-        if (replicas > 5
-                && !most.vitalZones().isEmpty()
-                && Tolerance.of(spec, founders, 3).vitalZones().isEmpty()) {
-            throw new ConfigException("zone " + most.vitalZones().getFirst()
-                    + " is too large. Even out the zones, or choose:"
-                    + " --set replicas=" + replicas + " survives any " + most.anyNodes() + " nodes but not that zone,"
-                    + " and --set replicas=3 survives any one zone");
-        }
+        Tolerance.sacrificedZone(replicas, count -> Tolerance.of(spec, founders, count))
+                .ifPresent(zone -> {
+                    throw new ConfigException("zone " + zone + " is too large. Even out the zones, or choose:"
+                            + " --set replicas=" + replicas + " survives any " + replicas / 2
+                            + " nodes but not that zone,"
+                            + " and --set replicas=3 survives any one zone");
+                });
     }
 
     /** This new cluster, with its own identity and nodes, going on from a snapshot of an old one. */
@@ -152,6 +149,10 @@ public record ClusterDefinition(
     public boolean forTests() {
         String purpose = settings.getOrDefault(Setting.PURPOSE.name(), Setting.PURPOSE.fallback());
         return local || spec.manualClock() || Setting.PURPOSE.parse(purpose) == Setting.Purpose.TEST;
+    }
+
+    public boolean choseReplicas() {
+        return settings.containsKey(Setting.REPLICAS.name());
     }
 
     public Placement placement() {

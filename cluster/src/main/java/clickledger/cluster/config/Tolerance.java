@@ -1,15 +1,21 @@
 package clickledger.cluster.config;
 
 import clickledger.core.model.ClusterSpec;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * What may be destroyed while every shard keeps a majority of its replicas.
  *
  * @param anyNodes how many of the nodes, whichever they are
+ * @param anyZones how many of the zones, likewise
  * @param vitalZones the zones of several nodes that some shard can't do without
  */
-public record Tolerance(int anyNodes, int ofNodes, List<String> vitalZones) {
+public record Tolerance(int anyNodes, int ofNodes, int anyZones, List<String> vitalZones) {
     public static final int MAX_REPLICAS = 9;
 
     /** The fewest replicas that survive any minority of the nodes, and one on each of two. It may pass the limit. */
@@ -36,7 +42,19 @@ public record Tolerance(int anyNodes, int ofNodes, List<String> vitalZones) {
                                 .toList(),
                         groups))
                 .toList();
-        return new Tolerance(anyNodes, members.size(), vitalZones);
+        Map<Integer, String> zones = members.stream().collect(Collectors.toMap(Member::id, Member::zone));
+        int anyZones = groups.stream()
+                .mapToInt(group -> spareZones(group, zones))
+                .min()
+                .orElse(0);
+        return new Tolerance(anyNodes, members.size(), anyZones, vitalZones);
+    }
+
+    /** Where one zone has about half of the nodes, no choice survives both that zone and any minority of the nodes. */
+    public static Optional<String> sacrificedZone(int replicas, IntFunction<Tolerance> byReplicas) {
+        return replicas > 5 && byReplicas.apply(3).vitalZones().isEmpty()
+                ? byReplicas.apply(replicas).vitalZones().stream().findFirst()
+                : Optional.empty();
     }
 
     /** To follow "survives". */
@@ -47,11 +65,28 @@ public record Tolerance(int anyNodes, int ofNodes, List<String> vitalZones) {
         int safe = replicasForAnyMinority(ofNodes);
         return "the loss of any " + anyNodes + " of " + ofNodes + " nodes"
                 + (vitalZones.isEmpty()
-                        ? ", or of any one zone"
+                        ? ", or of any " + (anyZones > 1 ? anyZones + " zones" : "one zone")
                         : ", but not of zone " + String.join(" or ", vitalZones))
                 + (anyNodes < safe / 2 && safe <= MAX_REPLICAS
                         ? "; for any " + safe / 2 + " nodes, run: clickledger nodes replicas " + safe
                         : "");
+    }
+
+    /** The zones that hold most of its replicas go first. */
+    private static int spareZones(List<Integer> group, Map<Integer, String> zones) {
+        Map<String, Long> held = group.stream()
+                .collect(Collectors.groupingBy(
+                        node -> zones.getOrDefault(node, Member.ownZone(node)), Collectors.counting()));
+        long left = group.size();
+        int spare = 0;
+        for (long replicas :
+                held.values().stream().sorted(Comparator.reverseOrder()).toList()) {
+            left -= replicas;
+            if (2 * left > group.size()) {
+                spare++;
+            }
+        }
+        return spare;
     }
 
     private static boolean isVital(List<Integer> zone, List<List<Integer>> groups) {

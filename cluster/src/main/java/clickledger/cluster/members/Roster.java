@@ -9,6 +9,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's nodes, and where each shard's replicas ought to be. The control shard decides it, and a higher version
@@ -16,6 +17,7 @@ import java.util.Optional;
  *
  * @param lastId the highest node id given out; ids are never used twice
  * @param formatVersion the newest that any node may write. It rises when an operator finishes an upgrade
+ * @param sizing null until the nodes or replicas first change in format version 2
  */
 @Format("roster")
 public record Roster(
@@ -24,14 +26,15 @@ public record Roster(
         int lastId,
         List<Seat> seats,
         List<Target> targets,
-        @Since(1) int formatVersion) {
+        @Since(1) int formatVersion,
+        @Since(2) @Nullable Sizing sizing) {
     public Roster {
         formatVersion = Math.max(1, formatVersion);
     }
 
     /** All that a new node knows until it hears from the others. */
     public static Roster forNewNode(int replicas, List<Seat> seats) {
-        return new Roster(0, replicas, 0, seats, List.of(), 1);
+        return new Roster(0, replicas, 0, seats, List.of(), 1, null);
     }
 
     /** Whether a node is to hold replicas. */
@@ -58,11 +61,28 @@ public record Roster(
                 definition.spec().allShards().stream()
                         .map(shard -> new Target(shard, placement.nodes(shard)))
                         .toList(),
-                definition.formatVersion());
+                definition.formatVersion(),
+                null);
     }
 
     public List<Member> members() {
         return seats.stream().map(Seat::member).toList();
+    }
+
+    /** How many active nodes a removal must leave. */
+    public int fewestNodes() {
+        return sizing == null || !sizing.follows(staying(seats).size()) ? replicas : sizing.least();
+    }
+
+    /** The same, unless the cluster can store its sizing by now, and has none yet. */
+    Roster withFirstSizing(boolean chosen) {
+        return sizing != null || formatVersion < 2
+                ? this
+                : new Roster(version, replicas, lastId, seats, targets, formatVersion, Sizing.at(replicas, chosen));
+    }
+
+    static List<Seat> staying(List<Seat> seats) {
+        return seats.stream().filter(seat -> seat.duty() != Duty.LEAVING).toList();
     }
 
     /** The fewest nodes on which a shard can serve. */

@@ -8,6 +8,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,8 @@ public sealed interface RosterChange extends Request<Roster> {
                 return roster;
             }
             Seat seat = new Seat(member(roster.lastId() + 1), Duty.ACTIVE);
-            return next(
+            return reseat(
                     roster,
-                    roster.replicas(),
                     Stream.concat(roster.seats().stream(), Stream.of(seat)).toList());
         }
 
@@ -93,7 +93,9 @@ public sealed interface RosterChange extends Request<Roster> {
     record SetReplicas(int replicas) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
-            return next(roster, replicas, roster.seats());
+            // One on each node is what growth would have given, so it undoes an earlier choice.
+            boolean chosen = replicas != Roster.staying(roster.seats()).size();
+            return next(roster, replicas, roster.seats(), roster.sizing() == null ? null : Sizing.at(replicas, chosen));
         }
     }
 
@@ -102,10 +104,7 @@ public sealed interface RosterChange extends Request<Roster> {
     record Dismiss(long settledVersion) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
-            List<Seat> staying = roster.seats().stream()
-                    .filter(seat -> seat.duty() != Duty.LEAVING)
-                    .toList();
-            return roster.version() == settledVersion ? next(roster, roster.replicas(), staying) : roster;
+            return roster.version() == settledVersion ? reseat(roster, Roster.staying(roster.seats())) : roster;
         }
     }
 
@@ -126,7 +125,8 @@ public sealed interface RosterChange extends Request<Roster> {
                     roster.lastId(),
                     roster.seats(),
                     roster.targets(),
-                    formatVersion);
+                    formatVersion,
+                    roster.sizing());
         }
     }
 
@@ -134,20 +134,34 @@ public sealed interface RosterChange extends Request<Roster> {
         List<Seat> seats = new ArrayList<>(roster.seats());
         Seat seat = roster.seat(node);
         seats.set(seats.indexOf(seat), change.apply(seat));
-        return next(roster, roster.replicas(), seats);
+        return reseat(roster, seats);
     }
 
-    private static Roster next(Roster roster, int replicas, List<Seat> seats) {
-        if (replicas == roster.replicas() && seats.equals(roster.seats())) {
+    private static Roster reseat(Roster roster, List<Seat> seats) {
+        if (roster.sizing() == null) {
+            return next(roster, roster.replicas(), seats, null);
+        }
+        Sizing sizing = roster.sizing()
+                .resized(
+                        roster, Roster.staying(seats).stream().map(Seat::member).toList());
+        return next(roster, sizing.replicas(roster.replicas(), active(seats).size()), seats, sizing);
+    }
+
+    private static List<Member> active(List<Seat> seats) {
+        return seats.stream()
+                .filter(seat -> seat.duty() == Duty.ACTIVE)
+                .map(Seat::member)
+                .toList();
+    }
+
+    private static Roster next(Roster roster, int replicas, List<Seat> seats, @Nullable Sizing sizing) {
+        if (replicas == roster.replicas() && seats.equals(roster.seats()) && Objects.equals(sizing, roster.sizing())) {
             return roster;
         }
         if (seats.stream().map(seat -> seat.member().peerAddress()).distinct().count() < seats.size()) {
             throw new Refusal(Refusal.Code.CONFLICT, "another node has that address");
         }
-        List<Member> active = seats.stream()
-                .filter(seat -> seat.duty() == Duty.ACTIVE)
-                .map(Seat::member)
-                .toList();
+        List<Member> active = active(seats);
         if (active.size() < replicas) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
@@ -160,6 +174,7 @@ public sealed interface RosterChange extends Request<Roster> {
                 lastId,
                 seats,
                 Rebalancing.plan(roster.targets(), active, replicas),
-                roster.formatVersion());
+                roster.formatVersion(),
+                sizing);
     }
 }

@@ -18,9 +18,17 @@ public final class RosterKeeper implements Concern {
 
     private final ControlContext control;
     private final Mover mover;
+    private final boolean chosenAtCreation;
     private Roster roster;
 
+    /** For a cluster whose replicas were chosen at creation. */
     public RosterKeeper(ControlContext control, byte @Nullable [] saved, Roster founding) {
+        this(control, saved, founding, true);
+    }
+
+    /** @param chosenAtCreation whether the cluster was created with a setting for its replicas */
+    public RosterKeeper(ControlContext control, byte @Nullable [] saved, Roster founding, boolean chosenAtCreation) {
+        this.chosenAtCreation = chosenAtCreation;
         this.control = control;
         roster = saved == null ? founding : Wire.decode(saved, Roster.class);
         mover = new Mover(control.replica(), () -> roster);
@@ -54,7 +62,7 @@ public final class RosterKeeper implements Concern {
     }
 
     private CompletableFuture<Roster> make(RosterChange change) {
-        Roster next = change.applyTo(roster);
+        Roster next = change.applyTo(roster.withFirstSizing(chosenAtCreation));
         if (next.version() == roster.version()) {
             return CompletableFuture.completedFuture(roster);
         }

@@ -22,7 +22,7 @@ class MinorityTest {
     @Test
     void moreNodesNeedAChoice() {
         assertThatThrownBy(() -> define("abcdefghijk")).hasMessageContaining("--set replicas=N");
-        assertThat(survives("abcdefghijk", 5)).isEqualTo("the loss of any 2 of 11 nodes, or of any one zone");
+        assertThat(survives("abcdefghijk", 5)).isEqualTo("the loss of any 2 of 11 nodes, or of any 2 zones");
     }
 
     /** The survivors of that zone's loss, and those of a minority's, may have no node in common. */
@@ -35,6 +35,13 @@ class MinorityTest {
                         "the loss of any 1 of 7 nodes, or of any one zone; for any 3 nodes, run: clickledger nodes replicas 7");
         assertThat(survives("aaabbcc", define("aaabbcc").replicas()))
                 .isEqualTo("the loss of any 3 of 7 nodes, or of any one zone");
+    }
+
+    @Test
+    void aMinorityOfZonesMayHoldMostNodes() {
+        assertThat(survives("aabbccdde", 9)).endsWith("any 2 zones");
+        assertThat(survives("aabbcde", 7)).endsWith("any one zone");
+        assertThat(survives("aabbccddeeff", 5)).endsWith("any 2 zones");
     }
 
     private static String survives(String zones, int replicas) {

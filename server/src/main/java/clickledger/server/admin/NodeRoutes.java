@@ -30,9 +30,16 @@ public final class NodeRoutes {
     /**
      * The nodes, and how far the shards are from where they ought to be.
      *
+     * @param fewestNodes how many active nodes a removal must leave
      * @param settled whether every shard is in place, and no node is still leaving
      */
-    record Nodes(long version, int replicas, boolean settled, List<NodeInfo> nodes, List<ShardPlace> shards) {}
+    record Nodes(
+            long version,
+            int replicas,
+            int fewestNodes,
+            boolean settled,
+            List<NodeInfo> nodes,
+            List<ShardPlace> shards) {}
 
     record NodeInfo(
             int id, String url, String peerAddress, String zone, int generation, Roster.Duty duty, Peers.State state) {}
@@ -140,7 +147,7 @@ public final class NodeRoutes {
                 && roster.seats().stream().noneMatch(seat -> seat.duty() == Roster.Duty.LEAVING);
         List<NodeInfo> nodes =
                 roster.seats().stream().map(seat -> info(seat, heard)).toList();
-        return new Nodes(roster.version(), roster.replicas(), settled, nodes, shards);
+        return new Nodes(roster.version(), roster.replicas(), roster.fewestNodes(), settled, nodes, shards);
     }
 
     private static NodeInfo info(Roster.Seat seat, List<NodeView> heard) {

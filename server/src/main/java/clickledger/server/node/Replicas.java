@@ -43,8 +43,11 @@ public final class Replicas {
                 ControlReplica.factory(
                         Map.of(
                                 RosterKeeper.NAME,
-                                (control, saved) ->
-                                        new RosterKeeper(control, saved, Roster.founding(config.definition()))),
+                                (control, saved) -> new RosterKeeper(
+                                        control,
+                                        saved,
+                                        Roster.founding(config.definition()),
+                                        config.definition().choseReplicas())),
                         config.heapBytes());
         };
     }

@@ -43,7 +43,8 @@ class NodeRoutesTest {
                 FakeCluster.SPEC.allShards().stream()
                         .map(shard -> new Roster.Target(shard, List.of(1, 2, 3)))
                         .toList(),
-                1);
+                1,
+                null);
         cluster.on(RosterChange.Read.class, (_, _) -> roster);
         return cluster.client().get("/v1/nodes").json().get("settled").booleanValue();
     }

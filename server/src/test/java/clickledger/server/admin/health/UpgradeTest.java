@@ -32,11 +32,11 @@ class UpgradeTest {
 
     @Test
     void theVersionNeverFallsAndRisesOnlyForTheNodesThatWereAsked() {
-        Roster roster = new Roster(5, 3, 3, List.of(), List.of(), 2);
+        Roster roster = new Roster(5, 3, 3, List.of(), List.of(), 2, null);
 
         assertThat(new RosterChange.RaiseFormat(1, 5).applyTo(roster)).isSameAs(roster);
         assertThat(new RosterChange.RaiseFormat(3, 5).applyTo(roster))
-                .isEqualTo(new Roster(6, 3, 3, List.of(), List.of(), 3));
+                .isEqualTo(new Roster(6, 3, 3, List.of(), List.of(), 3, null));
         assertThatThrownBy(() -> new RosterChange.RaiseFormat(3, 4).applyTo(roster))
                 .hasMessageContaining("just changed");
     }
