@@ -35,7 +35,10 @@ export async function ownVerdicts(story, named, signal) {
   const isOwn = new Map();
   const flags = [];
   for (const verdict of story.verdicts) {
-    if (click && isVoidGiven(verdict)) {
+    if (verdict.click_event_time) {
+      isOwn.set(verdict.verdict_id, verdict.click_event_time === story.event_time);
+    } else if (click && isVoidGiven(verdict)) {
+      // The story doesn't name a void's click in format version 1, nor if it waited in release 0.2.0.
       const time = verdict.event_time ?? click.event_time;
       const couldName = couldHaveNamed(verdict, click, story.attempts);
       if (couldName && time !== click.event_time && !named.has(time)) {

@@ -155,6 +155,7 @@ declare namespace Api {
     event_time: string | null;
     advertiser_id: string | null;
     author: string;
+    click_event_time?: string | null;
   }
   interface Story {
     click_id: string;

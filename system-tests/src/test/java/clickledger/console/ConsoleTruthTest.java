@@ -87,6 +87,15 @@ class ConsoleTruthTest {
     }
 
     @Test
+    void aVoidIsShownOnItsClickThoughALaterRetryIsNearerToItsTime() {
+        Instant between = Instant.parse("2027-11-08T16:00:00Z");
+        cluster.store("/v1/verdicts", List.of(voidAt("drawn", "m3", between)));
+        cluster.store("/v1/clicks", List.of(click("m3", 18, 1, cluster.now().minus(Duration.ofHours(23)), 200_000)));
+        browser.open("/clicks?id=m3&event_time=" + NOON);
+        browser.seesInCard("Verdicts", "old-void", "drawn");
+    }
+
+    @Test
     void aVoidThatWaitedIsRetractedFromTheClickThatItTook() {
         cluster.store("/v1/verdicts", List.of(verdict("early", "awaited", "void")));
         browser.open("/clicks?id=awaited");

@@ -38,6 +38,8 @@ class VoidFilesTest {
         storeAt(FIRST, 3, "old");
         storeAt(FIRST, 4, "twice");
         storeAt(FIRST, 5, "retried");
+        storeAt(FIRST, 14, "daily");
+        run("void", file("daily.csv", "click_id", "daily")).succeeded();
         storeAt(RETRIED, 5, "retried");
         storeAt(SECOND, 2, "reused");
         storeAt(SECOND, 4, "twice");
@@ -49,6 +51,7 @@ class VoidFilesTest {
         storeAt(NOW, 11, "api");
         storeAt(NOW, 12, "kept");
         storeAt(NOW, 13, "mended");
+        storeAt(NOW, 15, "daily");
     }
 
     /** The recount must find nothing to mend in any of it. */
@@ -96,6 +99,17 @@ class VoidFilesTest {
         assertThat(clicksOf(13)).as("the other file's void stands").isZero();
         run("void", "--retract", other).succeeded();
         assertThat(clicksOf(13)).isOne();
+    }
+
+    @Test
+    void aRetractionLeavesWhatTheFileGaveAnEarlierClickWithItsId() throws IOException {
+        run("void", file("daily.csv", "click_id,event_time", "daily," + NOW)).succeeded();
+        String file = file("daily.csv", "click_id,advertiser_id,event_time", "daily,15," + NOW);
+        run("void", file).succeeded();
+        assertThat(List.of(clicksOf(14), clicksOf(15))).containsExactly(0L, 0L);
+
+        run("void", "--retract", file).succeeded();
+        assertThat(List.of(clicksOf(14), clicksOf(15))).containsExactly(0L, 1L);
     }
 
     @Test

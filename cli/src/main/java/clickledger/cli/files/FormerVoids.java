@@ -5,19 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
+import clickledger.core.model.ClickRules;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /**
  * Finds the voids that a file gave a click while its row read otherwise. A verdict id holds the row's time, and a time
- * that is near enough names the same click. So a mended file has voided it twice, under an id that can't be guessed.
+ * that is near enough names the same click. So a mended file has voided it twice, under an id that can't be guessed. And an
+ * id that can be guessed may be that of a void on another click with the same click id.
  */
 record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
     private static final int NOT_FOUND = 404;
@@ -25,6 +29,14 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
     /** The ids of those that are not retracted. It blocks. */
     List<String> of(Verdict row) {
         JsonNode story = story(row.clickId(), row.eventTime());
+        Long owner = clicksOf(story)
+                .filter(click -> isOf(story, click))
+                .findAny()
+                .map(FormerVoids::advertiserOf)
+                .orElse(null);
+        if (owner != null && row.advertiserId() != null && !owner.equals(row.advertiserId())) {
+            return List.of();
+        }
         Set<String> retracted = story.path("verdicts")
                 .valueStream()
                 .filter(verdict -> !isVoid(verdict))
@@ -37,11 +49,47 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
                 .filter(verdict -> row.advertiserId() == null
                         || advertiserOf(verdict) == null
                         || row.advertiserId().equals(advertiserOf(verdict)))
-                // An id may have named several clicks.
-                .filter(verdict -> Objects.equals(timeOf(story), timeOf(story(row.clickId(), timeOf(verdict)))))
+                .filter(verdict -> isOnClickOf(story, verdict))
                 .map(FormerVoids::idOf)
                 .distinct()
                 .toList();
+    }
+
+    /** Or on none. A story doesn't name a void's click in format version 1, nor if it waited in release 0.2.0. */
+    private boolean isOnClickOf(JsonNode story, JsonNode verdict) {
+        if (verdict.hasNonNull("click_event_time")) {
+            return verdict.get("click_event_time").equals(story.get("event_time"));
+        }
+        if (timeOf(verdict) != null) {
+            return Objects.equals(
+                    timeOf(story), timeOf(story(story.required("click_id").asString(), timeOf(verdict))));
+        }
+        Instant given = receivedAt(verdict);
+        boolean waited = verdict.required("status").asString().equals("pending");
+        Optional<JsonNode> next = clicksOf(story)
+                .filter(click -> waited
+                        && !receivedAt(click).isBefore(given)
+                        && !receivedAt(click).isAfter(given.plusMillis(ClickRules.VOID_WAIT_MS)))
+                .findFirst();
+        return next.or(() -> clicksOf(story)
+                        .filter(click -> !receivedAt(click).isAfter(given))
+                        .reduce((_, later) -> later))
+                .map(click -> isOf(story, click))
+                .orElse(waited && timeOf(story) == null);
+    }
+
+    private static Stream<JsonNode> clicksOf(JsonNode story) {
+        return story.path("attempts")
+                .valueStream()
+                .filter(attempt -> attempt.required("status").asString().equals("accepted"));
+    }
+
+    private static boolean isOf(JsonNode story, JsonNode click) {
+        return Objects.equals(timeOf(story), timeOf(click));
+    }
+
+    private static Instant receivedAt(JsonNode stored) {
+        return Instant.parse(stored.required("received_at").asString());
     }
 
     private JsonNode story(String clickId, @Nullable Instant eventTime) {
@@ -64,9 +112,9 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
         return verdict.required("verdict_id").asString();
     }
 
-    private static @Nullable Long advertiserOf(JsonNode verdict) {
-        return verdict.hasNonNull("advertiser_id")
-                ? Long.valueOf(verdict.get("advertiser_id").asString())
+    private static @Nullable Long advertiserOf(JsonNode clickOrVerdict) {
+        return clickOrVerdict.hasNonNull("advertiser_id")
+                ? Long.valueOf(clickOrVerdict.get("advertiser_id").asString())
                 : null;
     }
 

@@ -146,10 +146,8 @@ public record VerdictFiles(
             CompletableFuture<Outcome> outcome = submitAnew(client, verdict);
             VerdictIds ofFile = item.ids();
             if (ofFile != null && verdict.action() != Verdict.Action.VOID) {
-                outcome = retractAlso(
-                                client, verdict, ofFile.others(verdict.advertiserId(), verdict.eventTime()), outcome)
-                        .thenComposeAsync(
-                                soFar -> retractFormer(new FormerVoids(client, ofFile), verdict, soFar), lookUps);
+                outcome = outcome.thenComposeAsync(
+                        soFar -> retractFormer(new FormerVoids(client, ofFile), verdict, soFar), lookUps);
             }
             // The last release voided a listing's duplicates, so they may have a void to withdraw, but need not.
             return outcome.thenApply(answered -> item.isListedDuplicate() && weight(answered) == 0

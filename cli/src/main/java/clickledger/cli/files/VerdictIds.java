@@ -6,7 +6,6 @@ import clickledger.core.io.Sha256;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,17 +39,6 @@ record VerdictIds(String stem) {
                 + (eventTime == null ? "" : "-" + eventTime.toEpochMilli());
         boolean fits = stem.length() + ending.length() <= MAX_ID_CHARACTERS || ending.isEmpty();
         return (fits ? stem : start(stem, MAX_NAME_CHARACTERS) + "-" + hash(stem)) + ending;
-    }
-
-    /**
-     * The ids that the row had before it gained its time or its advertiser. The bare file name, which release 0.2.0 took
-     * for the id, is not among them, since it may have been any file's of that name.
-     */
-    List<String> others(@Nullable Long advertiserId, @Nullable Instant eventTime) {
-        return Stream.of(of(advertiserId, eventTime), of(advertiserId, null), of(null, eventTime), stem)
-                .distinct()
-                .skip(1)
-                .toList();
     }
 
     private static String start(String text, int characters) {

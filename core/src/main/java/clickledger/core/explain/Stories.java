@@ -107,15 +107,19 @@ public record Stories(ReplicaContext context, ShardState shard, IdIndex ids) {
                 .orElse(click);
     }
 
-    private static List<AnsweredVerdict> withText(VerdictStory verdicts, IdHistory history) {
+    private List<AnsweredVerdict> withText(VerdictStory verdicts, IdHistory history) {
         Map<Long, VerdictRow> rows = history.verdictsAt(verdicts.verdicts().stream()
                 .map(told -> told.stored().position())
                 .toList());
+        boolean tellsClicks = context.formatVersion() >= 2;
         List<AnsweredVerdict> answered = new ArrayList<>();
         for (ToldVerdict told : verdicts.verdicts()) {
             VerdictRow row = rows.get(told.stored().position());
             if (row != null) {
-                answered.add(new AnsweredVerdict(row.verdict(), row.stampMs(), row.position(), told.status()));
+                Long clickMs = told.click() == null || !tellsClicks
+                        ? null
+                        : told.click().eventTimeMs();
+                answered.add(new AnsweredVerdict(row.verdict(), row.stampMs(), row.position(), told.status(), clickMs));
             }
         }
         return answered;

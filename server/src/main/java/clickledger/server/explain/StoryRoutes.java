@@ -86,7 +86,11 @@ public final class StoryRoutes {
         }
     }
 
-    /** A verdict, and what its click shard decided when it was stored. */
+    /**
+     * A verdict, and what its click shard decided when it was stored.
+     *
+     * @param clickEventTime of the click that a void took effect on, if any and if that is known
+     */
     public record StoredVerdict(
             Instant receivedAt,
             String status,
@@ -98,7 +102,8 @@ public final class StoryRoutes {
             @Nullable String publicReason,
             @Nullable Instant eventTime,
             @Nullable Id advertiserId,
-            String author) {
+            String author,
+            @Nullable Instant clickEventTime) {
 
         public static StoredVerdict of(AnsweredVerdict stored) {
             Verdict verdict = stored.verdict();
@@ -114,7 +119,8 @@ public final class StoryRoutes {
                     verdict.publicReason(),
                     verdict.eventTimeMs() == null ? null : Instant.ofEpochMilli(verdict.eventTimeMs()),
                     verdict.advertiserId() == null ? null : new Id(verdict.advertiserId()),
-                    verdict.author());
+                    verdict.author(),
+                    stored.clickEventTimeMs() == null ? null : Instant.ofEpochMilli(stored.clickEventTimeMs()));
         }
     }
 

@@ -223,7 +223,7 @@ class ReadsTest {
                 ReadStory.class,
                 (_, _) -> new ClickStory(
                         List.of(new ClickStory.StoredAttempt(attempt, NOW_MS, 0, ItemStatus.ACCEPTED)),
-                        List.of(new AnsweredVerdict(verdict, NOW_MS, 1, ItemStatus.PENDING)),
+                        List.of(new AnsweredVerdict(verdict, NOW_MS, 1, ItemStatus.PENDING, null)),
                         new ClickStory.Click(attempt, NOW_MS, NOW_MS, DAY, false, true)));
 
         JsonNode story = get("/v1/clicks", "/v1/clicks?click_id=a+%2B;%26b").json();

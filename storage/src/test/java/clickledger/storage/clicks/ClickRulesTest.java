@@ -153,8 +153,9 @@ class ClickRulesTest {
                 .containsExactly(IN_FUTURE, ACCEPTED, DUPLICATE);
         assertThat(story.verdicts())
                 .containsExactly(
-                        new AnsweredVerdict(voidOf("v1", "c1", null), START_MS + 180_000, 3, ACCEPTED),
-                        new AnsweredVerdict(voidOf("v1", "c1", null), START_MS + 180_000, 4, DUPLICATE));
+                        new AnsweredVerdict(
+                                voidOf("v1", "c1", null), START_MS + 180_000, 3, ACCEPTED, c1.eventTimeMs()),
+                        new AnsweredVerdict(voidOf("v1", "c1", null), START_MS + 180_000, 4, DUPLICATE, null));
         int period = shard.spec().calendar().periodOf(START_MS);
         assertThat(story.click()).isEqualTo(new ClickStory.Click(c1, START_MS + 180_000, START_MS, period, true, true));
     }

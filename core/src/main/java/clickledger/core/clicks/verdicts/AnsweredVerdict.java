@@ -1,7 +1,18 @@
 package clickledger.core.clicks.verdicts;
 
+import clickledger.core.io.Since;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import org.jspecify.annotations.Nullable;
 
-/** A verdict and the answer that it got. */
-public record AnsweredVerdict(Verdict verdict, long stampMs, long position, ItemStatus status) {}
+/**
+ * A verdict and the answer that it got.
+ *
+ * @param clickEventTimeMs of the click that a void took effect on. Format version 1 doesn't tell it
+ */
+public record AnsweredVerdict(
+        Verdict verdict,
+        long stampMs,
+        long position,
+        ItemStatus status,
+        @Since(2) @Nullable Long clickEventTimeMs) {}
