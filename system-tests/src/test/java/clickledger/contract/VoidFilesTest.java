@@ -40,6 +40,8 @@ class VoidFilesTest {
         storeAt(FIRST, 5, "retried");
         storeAt(FIRST, 14, "daily");
         run("void", file("daily.csv", "click_id", "daily")).succeeded();
+        storeAt(FIRST, 16, "listed");
+        run("void", file("list.csv", "click_id", "listed")).succeeded();
         storeAt(RETRIED, 5, "retried");
         storeAt(SECOND, 2, "reused");
         storeAt(SECOND, 4, "twice");
@@ -52,6 +54,7 @@ class VoidFilesTest {
         storeAt(NOW, 12, "kept");
         storeAt(NOW, 13, "mended");
         storeAt(NOW, 15, "daily");
+        storeAt(NOW, 16, "listed", "once");
     }
 
     /** The recount must find nothing to mend in any of it. */
@@ -110,6 +113,19 @@ class VoidFilesTest {
 
         run("void", "--retract", file).succeeded();
         assertThat(List.of(clicksOf(14), clicksOf(15))).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aListThatRepeatsTheVoidOfAnEarlierClickFails() throws IOException {
+        String file = file("list.csv", "click_id", "once", "once", "listed");
+        Command repeated = run("void", file);
+        assertThat(repeated.err()).contains("list.csv:4", "an earlier click").doesNotContain("list.csv:3");
+        assertThat(repeated.exitCode()).isOne();
+        assertThat(clicksOf(16)).isOne();
+
+        run("void", "--verdict-id=wednesday", file).succeeded();
+        assertThat(clicksOf(16)).isZero();
+        run("void", file).succeeded();
     }
 
     @Test

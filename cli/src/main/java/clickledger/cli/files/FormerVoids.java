@@ -29,12 +29,7 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
     /** The ids of those that are not retracted. It blocks. */
     List<String> of(Verdict row) {
         JsonNode story = story(row.clickId(), row.eventTime());
-        Long owner = clicksOf(story)
-                .filter(click -> isOf(story, click))
-                .findAny()
-                .map(FormerVoids::advertiserOf)
-                .orElse(null);
-        if (owner != null && row.advertiserId() != null && !owner.equals(row.advertiserId())) {
+        if (isAnothers(story, row)) {
             return List.of();
         }
         Set<String> retracted = story.path("verdicts")
@@ -53,6 +48,26 @@ record FormerVoids(ClickLedgerClient client, VerdictIds ids) {
                 .map(FormerVoids::idOf)
                 .distinct()
                 .toList();
+    }
+
+    /** Whether a row with no time repeats the void of an earlier click, and so leaves the id's latest billed. It blocks. */
+    boolean missesLatestClick(Verdict row) {
+        JsonNode story = story(row.clickId(), null);
+        return timeOf(story) != null
+                && !story.required("void").asBoolean()
+                && !isAnothers(story, row)
+                && story.path("verdicts")
+                        .valueStream()
+                        .filter(verdict -> isVoid(verdict) && idOf(verdict).equals(row.verdictId()))
+                        .limit(1)
+                        .noneMatch(verdict -> isOnClickOf(story, verdict));
+    }
+
+    private static boolean isAnothers(JsonNode story, Verdict row) {
+        return row.advertiserId() != null
+                && clicksOf(story)
+                        .anyMatch(click ->
+                                isOf(story, click) && !row.advertiserId().equals(advertiserOf(click)));
     }
 
     /** Or on none. A story doesn't name a void's click in format version 1, nor if it waited in release 0.2.0. */

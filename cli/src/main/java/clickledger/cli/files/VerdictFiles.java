@@ -149,6 +149,13 @@ public record VerdictFiles(
                 outcome = outcome.thenComposeAsync(
                         soFar -> retractFormer(new FormerVoids(client, ofFile), verdict, soFar), lookUps);
             }
+            if (ofFile != null && verdict.action() == Verdict.Action.VOID && verdict.eventTime() == null) {
+                outcome = outcome.thenCompose(answered -> answered.status() == Outcome.Status.DUPLICATE
+                                && answered.code() == null
+                        ? CompletableFuture.supplyAsync(
+                                () -> checkedRepeat(new FormerVoids(client, ofFile), verdict, answered), lookUps)
+                        : CompletableFuture.completedFuture(answered));
+            }
             // The last release voided a listing's duplicates, so they may have a void to withdraw, but need not.
             return outcome.thenApply(answered -> item.isListedDuplicate() && weight(answered) == 0
                     ? new Outcome(Outcome.Status.DUPLICATE, null, null)
@@ -170,6 +177,22 @@ public record VerdictFiles(
         return status != null
                 && status.text().equals("duplicate")
                 && row.cells().containsKey("received_at");
+    }
+
+    /** A row with no time has one verdict id for all clicks with its id. Only its user knows whether the file is a new one. */
+    private static Outcome checkedRepeat(FormerVoids former, Verdict row, Outcome duplicate) {
+        try {
+            return former.missesLatestClick(row)
+                    ? new Outcome(
+                            Outcome.Status.REJECTED,
+                            "conflict",
+                            "it repeats this file's void of an earlier click with this id, and the latest one is billed;"
+                                    + " to void that too, give its event_time or a new --verdict-id")
+                    : duplicate;
+        } catch (ApiException failure) {
+            return new Outcome(
+                    Outcome.Status.RETRY, "unknown", "can't tell which click it has voided: " + failure.getMessage());
+        }
     }
 
     private static CompletableFuture<Outcome> retractFormer(FormerVoids former, Verdict row, Outcome soFar) {
