@@ -151,7 +151,7 @@ public final class Backup {
 
     /** Any replica's checkpoint at or past the index. */
     private Optional<Checkpoint> checkpoint(ShardId shard, long minIndex) {
-        return source.nodes(shard).stream()
+        return Objects.requireNonNull(shards.get(shard)).nodes().stream()
                 .flatMap(node -> source.checkpoint(shard, node).stream())
                 .filter(checkpoint -> checkpoint.index() >= minIndex)
                 .findFirst();

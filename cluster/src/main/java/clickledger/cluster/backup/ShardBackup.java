@@ -1,5 +1,8 @@
 package clickledger.cluster.backup;
 
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
@@ -27,6 +30,7 @@ final class ShardBackup {
     /** Files of checkpoints that are in the folder, with all that they name. */
     private final Set<FileRef> whole = new HashSet<>();
 
+    private final Map<Integer, Integer> failuresByNode = new HashMap<>();
     private @Nullable String problem;
     private long copiedFiles;
     private long copiedBytes;
@@ -74,6 +78,13 @@ final class ShardBackup {
         return Optional.ofNullable(problem);
     }
 
+    /** Those that have failed least come first, since each try at a sick one costs a timeout. */
+    List<Integer> nodes() {
+        return source.nodes(files.shard()).stream()
+                .sorted(Comparator.comparing(node -> failuresByNode.getOrDefault(node, 0)))
+                .toList();
+    }
+
     long copiedFiles() {
         return copiedFiles;
     }
@@ -99,13 +110,14 @@ final class ShardBackup {
 
     private boolean download(FileRef file, FileStore store) {
         String reason = "none is up";
-        for (int node : source.nodes(files.shard())) {
+        for (int node : nodes()) {
             try {
                 files.add(store, file, out -> download(node, file, out));
                 copiedFiles++;
                 copiedBytes += file.sizeBytes();
                 return true;
             } catch (IOException | DamagedFileException e) {
+                failuresByNode.merge(node, 1, Integer::sum);
                 reason = String.valueOf(e.getMessage());
             }
         }

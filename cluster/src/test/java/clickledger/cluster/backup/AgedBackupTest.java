@@ -26,6 +26,7 @@ class AgedBackupTest {
     private static final ShardId SHARD = ShardId.click(0);
     private static final String ARCHIVE = FileStore.ARCHIVE_SUFFIX;
     private static final int FILES_A_DAY = 6;
+    private static final int SICK_NODE = 2;
 
     private final MemoryFileStore replica = new MemoryFileStore();
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
@@ -36,6 +37,8 @@ class AgedBackupTest {
     private int written;
     private int nights;
     private int calls;
+    private List<Integer> nodes = List.of(1);
+    private int triesAtTheSickNode;
 
     @Test
     void aNightCostsTheSameAfterAMonthAndAfterFiveYears() throws IOException {
@@ -89,6 +92,26 @@ class AgedBackupTest {
         backUp(false);
 
         assertExactlyTheLastIsThere();
+    }
+
+    /** Each try at such a node costs a timeout. */
+    @Test
+    void aNodeThatGivesNothingIsAskedOnce() throws IOException {
+        nodes = List.of(SICK_NODE, 1);
+        age(3);
+
+        backUp(false);
+
+        assertThat(triesAtTheSickNode).isOne();
+        assertExactlyTheLastIsThere();
+    }
+
+    private byte[] piece(int node, FileRef file) throws IOException {
+        if (node == SICK_NODE) {
+            triesAtTheSickNode++;
+            throw new IOException("its disk hangs");
+        }
+        return replica.bytes(file.name());
     }
 
     private int callsOfANightAfter(int days) throws IOException {
@@ -160,8 +183,8 @@ class AgedBackupTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {BackupSource.class},
                 (_, method, arguments) -> switch (method.getName()) {
-                    case "nodes" -> List.of(1);
-                    case "piece" -> replica.bytes(((FileRef) arguments[2]).name());
+                    case "nodes" -> nodes;
+                    case "piece" -> piece((int) arguments[1], (FileRef) arguments[2]);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
     }

@@ -1,5 +1,6 @@
 package clickledger.storage.runs;
 
+import clickledger.core.io.DamagedFileException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,12 +86,15 @@ class WrongOutputTest {
         assertThat(invoice().lines()).hasSize(ADS);
     }
 
-    @Test
-    void aMergeOfFilesThatFailsIsDoneAgainWhileTheShardServes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMergeOfFilesThatFailsIsDoneAgainWhileTheShardServes(boolean anInputIsAway) {
         shard.stores = (files, mends) -> withResults(RunStore.class, new PackedRunStore(files, mends), result -> {
             if (result instanceof Run run && run.summary().publishes() >= 4 && faultsLeft > 0) {
                 faultsLeft--;
-                throw new IllegalStateException("merging changed an entry");
+                throw anInputIsAway
+                        ? new DamagedFileException("publishes-1-1.run", "it is missing")
+                        : new IllegalStateException("merging changed an entry");
             }
             return result;
         });

@@ -1,5 +1,6 @@
 package clickledger.core.ledger.shard;
 
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.MergeTiers;
 import clickledger.core.ledger.read.View;
@@ -147,20 +148,24 @@ final class RunSet {
                         <= limits.runPublishes();
     }
 
-    /** A merge that comes out wrong leaves its inputs in use. A restart would only merge the same files again. */
+    /**
+     * A merge that comes out wrong, or lacks a file, leaves its inputs in use. A restart would only merge the same files
+     * again, and the host hears of a damaged one by itself.
+     */
     private CompletableFuture<?> merge(List<Filed> group, long pauseMs) {
         merging.add(group.getFirst());
         return write(group.stream().map(Filed::run).toList()).handle((run, failure) -> {
-            if (failure == null) {
+            Throwable cause = failure == null ? null : Refusal.unwrap(failure);
+            if (cause == null) {
                 replace(group, run);
-            } else if (Refusal.unwrap(failure) instanceof IllegalStateException wrong) {
-                LOG.warn("{} merges again later, since {}", context.shard(), wrong.getMessage());
+            } else if (cause instanceof IllegalStateException || cause instanceof DamagedFileException) {
+                LOG.warn("{} merges again later, since {}", context.shard(), cause.getMessage());
                 context.loop().schedule(pauseMs, () -> {
                     merging.remove(group.getFirst());
                     context.loop().orStop(merge(group, Math.min(2 * pauseMs, LONGEST_PAUSE_MS)));
                 });
             } else {
-                throw new CompletionException(Refusal.unwrap(failure));
+                throw new CompletionException(cause);
             }
             return Done.DONE;
         });
