@@ -8,4 +8,6 @@
 
 **Fix.** For a `GET`, only silence counts towards the timeout. Writes keep their bound, since their callers are promised an outcome in time.
 
+My first fix moved only the connection's timer. The call has another, 5 s later, and both my test and the check's script ended within those 5 s.
+
 **Test.** `SlowLinkTest.aReadWhoseAnswerKeepsArrivingOutlastsItsTimeout`.

@@ -1,15 +1,21 @@
 package clickledger.client;
 
 import clickledger.client.http.ApiRequest;
+import clickledger.client.http.NoAnswerException;
 import clickledger.client.http.Nodes;
 import clickledger.client.http.NotSentException;
 import clickledger.client.http.Response;
 import clickledger.client.http.UnreachableException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** One request other than a batch, tried on one node after another for as long as that is safe and may help. */
 final class ApiCall extends Retried<Response> {
+    /** A read's first try may meet a connection that has died in silence. The later ones are given all the time. */
+    private static final Duration FIRST_SILENCE = Duration.ofSeconds(20);
+
     private final ApiRequest request;
+    private boolean metSilence;
     private int unreachable;
 
     ApiCall(Nodes nodes, ApiRequest request) {
@@ -19,11 +25,14 @@ final class ApiCall extends Retried<Response> {
 
     @Override
     ApiRequest nextRequest() {
-        return request;
+        boolean isBrief =
+                request.isRead() && !metSilence && request.timeout().compareTo(FIRST_SILENCE.multipliedBy(2)) > 0;
+        return isBrief ? request.withTimeout(FIRST_SILENCE) : request;
     }
 
     @Override
     boolean settle(@Nullable Response response, @Nullable Throwable failure, boolean lastTry) {
+        metSilence |= failure instanceof NoAnswerException;
         if (!lastTry && worthRepeating(response, failure)) {
             return false;
         }

@@ -135,7 +135,8 @@ class SlowLinkTest {
         HttpServer slow = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         slow.createContext("/v1", exchange -> {
             exchange.sendResponseHeaders(200, 0);
-            for (int piece = 0; piece < 1200; piece++) {
+            // Past the timeout, and the time that a last try is given.
+            for (int piece = 0; piece < 2400; piece++) {
                 exchange.getResponseBody().write(' ');
                 exchange.getResponseBody().flush();
                 LockSupport.parkNanos(5_000_000);
@@ -147,9 +148,19 @@ class SlowLinkTest {
                         "http://127.0.0.1:" + slow.getAddress().getPort())
                 .readTimeout(Duration.ofSeconds(5))
                 .open()) {
-            assertThat(client.request("GET", "/v1/lines.csv", null).body()).hasSize(1200);
+            assertThat(client.request("GET", "/v1/lines.csv", null).body()).hasSize(2400);
         } finally {
             slow.stop(0);
+        }
+    }
+
+    @Test
+    void aReadWithALongTimeoutIsRepeatedIfItsConnectionIsSilent() throws IOException {
+        AtomicInteger tries = new AtomicInteger();
+        try (StubNode node = new StubNode(_ -> tries.getAndIncrement() == 0 ? gate.join() : new Answer(200, "{}"));
+                ClickLedgerClient client =
+                        ClickLedgerClient.to(node.url()).readTimeout(NEVER).open()) {
+            assertThat(client.get("/v1/feed")).isEmpty();
         }
     }
 

@@ -21,4 +21,12 @@ public record ApiRequest(
             String method, String path, String contentType, byte[] body, Duration timeout, boolean repeatable) {
         this(method, path, contentType, body, timeout, repeatable, null);
     }
+
+    public boolean isRead() {
+        return method.equals("GET");
+    }
+
+    public ApiRequest withTimeout(Duration other) {
+        return new ApiRequest(method, path, contentType, body, other, repeatable, idempotencyKey);
+    }
 }

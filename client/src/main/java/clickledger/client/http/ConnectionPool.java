@@ -165,7 +165,7 @@ final class ConnectionPool {
         private void timeOut(ApiRequest request) {
             long timeoutMs = request.timeout().toMillis();
             long leftMs = timeoutMs - NANOSECONDS.toMillis(System.nanoTime() - ownHeardNs);
-            if (request.method().equals("GET") && leftMs > 0) {
+            if (request.isRead() && leftMs > 0) {
                 timer = loop.schedule(() -> timeOut(request), leftMs, MILLISECONDS);
                 return;
             }

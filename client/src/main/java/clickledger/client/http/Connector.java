@@ -135,7 +135,7 @@ public final class Connector {
         if (request.body().length > 0) {
             message.headers().set(HttpHeaderNames.CONTENT_TYPE, request.contentType());
         }
-        if (request.method().equals("GET")) {
+        if (request.isRead()) {
             EndMark.askFor(message.headers());
         }
         if (request.idempotencyKey() != null) {

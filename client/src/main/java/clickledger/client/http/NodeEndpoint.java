@@ -103,6 +103,10 @@ final class NodeEndpoint {
         return unanswered.get() > 0 && System.nanoTime() - silentSinceNs() > SILENCE_NS;
     }
 
+    boolean wasHeardWithin(Duration time) {
+        return pools.stream().anyMatch(pool -> System.nanoTime() - pool.heardNs() < time.toNanos());
+    }
+
     private long silentSinceNs() {
         long sinceNs = waitingSinceNs;
         for (ConnectionPool pool : pools) {

@@ -66,17 +66,26 @@ public final class Nodes implements AutoCloseable {
      */
     public CompletableFuture<Response> send(ApiRequest request, Duration patience) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
-        Future<?> timer = loops.schedule(
-                () -> answer.completeExceptionally(new NoAnswerException("no node answered in time")),
-                patience.toMillis(),
-                MILLISECONDS);
-        Callbacks.whenDone(answer, (_, _) -> timer.cancel(false));
+        giveUpAfter(patience, request, answer);
         if (request.body().length == 0) {
             route(request, answer);
         } else {
             window.add(request.body().length, answer, () -> route(request, answer));
         }
         return answer;
+    }
+
+    /** A read goes on while bytes come, since its answer may be long. Its connection times its silence. */
+    private void giveUpAfter(Duration patience, ApiRequest request, CompletableFuture<Response> answer) {
+        Runnable end = () -> {
+            if (request.isRead() && nodes.stream().anyMatch(node -> node.wasHeardWithin(request.timeout()))) {
+                giveUpAfter(request.timeout(), request, answer);
+            } else {
+                answer.completeExceptionally(new NoAnswerException("no node answered in time"));
+            }
+        };
+        Future<?> timer = loops.schedule(end, patience.toMillis(), MILLISECONDS);
+        Callbacks.whenDone(answer, (_, _) -> timer.cancel(false));
     }
 
     private void route(ApiRequest request, CompletableFuture<Response> answer) {

@@ -1,8 +1,5 @@
 package clickledger.cluster.backup;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import clickledger.cluster.host.RemoteReplica;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
@@ -12,8 +9,11 @@ import clickledger.core.replica.Checkpoint;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

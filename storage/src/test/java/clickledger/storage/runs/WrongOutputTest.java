@@ -1,9 +1,9 @@
 package clickledger.storage.runs;
 
-import clickledger.core.io.DamagedFileException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CountReads;
