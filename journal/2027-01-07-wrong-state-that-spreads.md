@@ -1,20 +1,25 @@
-# A wrong value that is copied before it is compared (open)
+# A wrong value that was copied before it was compared
 
-**Found by** the simulation: at 62b83da, 10 of the 3,600 runs of `WrongStateTest -Dwrong.schedules=120` fail. It has not been seen on real nodes, since it takes a wrong value in a replica's memory.
+**Found by** the simulation: at 62b83da, 10 of the 3,600 runs of `WrongStateTest -Dwrong.schedules=120` failed, and in two a day never sealed. It has not been seen on real nodes, since it takes a wrong value in a replica's memory.
+Any new message moves every later event of a seed, so those runs can't be pinned. `SpreadingStateTest` forces the cause instead.
 
-| plant | seeds on a leader | on a follower |
-|---|---|---|
-| `VERDICT_RUN` | 9, 93 | 39, 93 |
-| `CLICK_CHECKPOINT` | 55, 56 (never seals) | 25 |
-| `LEDGER_ENTRY` | | 57 (never seals) |
-| `LEDGER_CHECKPOINT` | | 105, 117 |
+**Cause.** A replica stored a checkpoint first, and compared it up to 5 s later. By then it had trimmed its log and deleted the older files, so the wrong value couldn't be made again, and it offered that checkpoint to others.
+One copy gave the wrong state two votes. A replica that restarted from it could also lead, and stamp the log with a wrong time.
 
-**Cause**, as far as it is traced. Replicas find a wrong value by a vote. If one copies the wrong state while the sound one is away, the wrong state has two votes. It stays, and the sound replica may be outvoted. No wrong total is sealed.
-The even seed 56 has no other fault, so it has another cause, which is not traced.
+**Fix.** The order is turned round. A checkpoint is held in memory until a majority has made the same, and the deletions that it allows wait with it. What is on disk, and so all that a copy or a restart starts from, has been made twice.
+A replica that is outvoted on something newer only replays. Where two differ and the third is away, both replay, the leader last, and the wrong value goes without a vote.
 
-**Tried.** I meant to pin those ten runs as expected failures. After a few unrelated changes all ten passed: any new message moves every later event of a seed. That shows no fix, and such a test would turn red at random.
-`SpreadingStateTest` forces the known cause instead: a follower gets a wrong ledger entry while the third node is down, the sound node crashes, and the third copies. It fails so with each of six seeds, and its twin, in which the sound node stays, passes.
+| option | why it lost |
+|---|---|
+| Rebuild a disputed file from the archive | It helps locators and verdict runs, at a replay of up to 186 days. The ledger's batches are in no archive. The log has all of them, if it is only kept a moment longer |
+| A copy casts no vote | The right replica survives, but two wrong ones stay beside it |
+| Make the save wait for the others | Simpler, but the slower replica would pace the leader, and a lone one would stop |
+| Wait until every claim is confirmed | Replicas merge files at their own pace, so an idle shard would wait for its next checkpoint. The state's claim and no objection are enough |
 
-No fix was tried. [The options](2027-01-06-review-of-mending.md#what-is-left) stand: both sides of a dispute would have to rebuild the value from the archive.
+**Cost.** Each checkpoint takes a few small messages, and is stored a round trip later. A replica that runs alone keeps up to 10 minutes more log, and replays that after a crash. A sound replica replays once when its only peer errs.
+No format changes, and a node of the release before answers the same questions.
 
-**Test.** `SpreadingStateTest`, as a known issue.
+**What is left.** A replica that has run alone for 10 minutes, or for 3 s while a backup, a copy or a full disk waits, stores its checkpoint unconfirmed. Never storing it would fill the disk and stop catch-up.
+
+**Tests.** `SpreadingStateTest` was the expected failure, and passes. It has gained disputes between two replicas, and three that are outvoted at once. `WrongStateTest` audits the mends amid faults again,
+and asks there too that the mend is told, unless the replica started again first. Its wrong checkpoints restart their node once they are stored. In `OutvotedStateTest` the wrong claim now survives the replay, so that the replica must copy.

@@ -1,5 +1,8 @@
 package clickledger.simulation;
 
+import java.util.function.BiPredicate;
+import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Member;
 import clickledger.cluster.host.HostReport;
 import clickledger.core.replica.Derived;
 import clickledger.simulation.world.Invariant;
@@ -9,7 +12,7 @@ import java.util.Set;
 
 /** Sound replicas make the same of the same log, so none may have been outvoted unless a test planted a wrong value on it. */
 record MendAudit(Inspector inspector) {
-    /** These need no fault of the node that tells of them. */
+    /** These need no fault of the node that tells of them. {@link LedgerAudit} objects to the entries of a needless one. */
     private static final Set<String> BLAMELESS = Set.of(Derived.COUNTS.label());
 
     /** These need a wrong value on any node. */
@@ -19,10 +22,20 @@ record MendAudit(Inspector inspector) {
     private static final Set<String> AFTER_DAMAGE = Set.of(Derived.ARCHIVE_FILE.label(), Derived.DAMAGED_FILE.label());
 
     void run() {
+        run((node, _) -> node.hasMiscounted());
+    }
+
+    /** The other replicas on the victim's node must be as sound as any. */
+    void runBeside(Member victim) {
+        run((node, shard) -> new Member(node, shard).equals(victim));
+    }
+
+    private void run(BiPredicate<Node, ShardId> isPlanted) {
         boolean isSound = inspector.world().nodes().stream().noneMatch(Node::hasMiscounted);
         for (Node node : inspector.world().nodes()) {
-            if (node.running() && !node.hasMiscounted()) {
+            if (node.running()) {
                 List<HostReport.Mended> mends = node.report().mends().stream()
+                        .filter(mend -> !isPlanted.test(node, mend.shard()))
                         .filter(mend -> !BLAMELESS.contains(mend.kind()))
                         .filter(mend -> isSound || !AFTER_A_WRONG_VALUE.contains(mend.kind()))
                         .filter(mend -> !(node.hasHadDamage() && AFTER_DAMAGE.contains(mend.kind())))

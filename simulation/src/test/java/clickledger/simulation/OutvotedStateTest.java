@@ -23,7 +23,9 @@ class OutvotedStateTest {
     /** The nodes on which the shard's replica has started. */
     private final List<Integer> starts = new ArrayList<>();
 
-    private boolean nextIsWrong;
+    /** The second start is the replay, which does not help: what is wrong lies in the checkpoint. */
+    private int wrongStarts;
+
     private boolean nextIsUndecodable;
     private Runnable whenOutvoted = () -> {};
 
@@ -93,7 +95,7 @@ class OutvotedStateTest {
             schedule.sendThenSkip(8, 60_000);
             world.scheduler().runFor(1500);
         }
-        nextIsWrong = true;
+        wrongStarts = 2;
         restart(wrong);
         assertHalted(wrong, "planted differs from a majority's");
     }
@@ -117,13 +119,12 @@ class OutvotedStateTest {
             return real.open(context, new Checkpoint(checkpoint.index(), new byte[] {1}, checkpoint.files()));
         }
         starts.add(context.node());
-        boolean isWrong = nextIsWrong && context.node() == wrong.id();
+        boolean isWrong = wrongStarts > 0 && context.node() == wrong.id();
         context.attest(new Claim(Derived.LEDGER_RUN, "planted", isWrong ? 1 : 0));
         Replica replica = real.open(context, checkpoint);
-        if (!isWrong) {
+        if (!isWrong || --wrongStarts > 0) {
             return replica;
         }
-        nextIsWrong = false;
         return Interposer.around(Replica.class, replica, (method, _, call) -> {
             if (method.equals("close")) {
                 world.network().isolate(wrong);

@@ -1,5 +1,12 @@
 package clickledger.simulation;
 
+import java.util.Map;
+import java.util.TreeMap;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Derived;
+import clickledger.core.replica.SaveCheckpoint;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.Checkpoint;
@@ -9,7 +16,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
-import clickledger.testkit.KnownIssue;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -24,7 +30,6 @@ class SpreadingStateTest {
     private final Set<ShardId> unusable = new HashSet<>();
 
     @Test
-    @KnownIssue(failsWith = "the mends of the replica with the wrong entry")
     void aWrongEntryIsMendedThoughItWasCopiedWhileTheSoundReplicaWasAway() {
         assertMended(true);
     }
@@ -32,6 +37,55 @@ class SpreadingStateTest {
     @Test
     void soIsOneThatWasNot() {
         assertMended(false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LEDGER_ENTRY, LEADER", "LEDGER_ENTRY, FOLLOWER", "VERDICT_RUN, LEADER", "VERDICT_RUN, FOLLOWER"})
+    void twoReplicasSettleTheirDisputeWithoutTheThird(WrongValue value, Trigger.Role role) {
+        Trigger trigger = new Trigger(role, SEED);
+        Schedule schedule = new Schedule(SEED, Setup.small(16, false, 200), real -> value.in(real, trigger));
+        World world = schedule.world();
+        send(schedule);
+        world.node(NEEDY).crash();
+        world.scheduler().runFor(10_000);
+        trigger.arm(world);
+        send(schedule);
+        world.scheduler().runFor(30_000);
+
+        assertThat(trigger.victim().node().report().mends())
+                .singleElement()
+                .matches(mend -> mend.lastDetail().endsWith("differs from another replica's, so it replayed its log"));
+        world.node(NEEDY).start();
+        schedule.auditEnd(schedule.sealAll());
+        new MendAudit(new Inspector(world)).runBeside(trigger.victim());
+    }
+
+    @Test
+    void threeReplicasThatAreOutvotedAtOnceNeedNoCopy() {
+        Map<Integer, ReplicaContext> runs = new TreeMap<>();
+        Schedule schedule = new Schedule(SEED, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
+            if (context.shard().equals(ShardId.ledger(0))) {
+                runs.put(context.node(), context);
+            }
+            return real.open(context, checkpoint);
+        });
+        World world = schedule.world();
+        send(schedule);
+        world.nodes().forEach(Node::noteWrongState);
+        runs.forEach((node, run) -> {
+            runs.keySet()
+                    .forEach(wrong ->
+                            run.attest(new Claim(Derived.LEDGER_RUN, "planted on " + wrong, wrong.equals(node) ? 1 : 0)));
+        });
+        // All three save at its entry, and so compare at the same moment.
+        var _ = world.outside().callLeader(ShardId.ledger(0), new SaveCheckpoint(), 1000);
+        world.scheduler().runFor(30_000);
+
+        assertThat(world.nodes())
+                .flatMap(node -> node.report().mends())
+                .isNotEmpty()
+                .allMatch(mend -> mend.lastDetail().endsWith("differs from a majority's, so it replayed its log"));
+        schedule.audit(schedule.sealAll());
     }
 
     private void assertMended(boolean soundIsAway) {

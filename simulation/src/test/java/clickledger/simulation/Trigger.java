@@ -1,5 +1,8 @@
 package clickledger.simulation;
 
+import clickledger.core.replica.Replica;
+import clickledger.simulation.world.Interposer;
+import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.World;
@@ -16,6 +19,8 @@ final class Trigger {
     private final Role role;
     private World world;
     private Member victim;
+    private boolean victimStartedAgain;
+    private long savedIndex;
 
     Trigger(Role role, long seed) {
         this.role = role;
@@ -45,10 +50,44 @@ final class Trigger {
         return victim;
     }
 
+    /** Lets it see the victim's starts and checkpoints. */
+    Replica.Factory watching(Replica.Factory replicas) {
+        return Interposer.around(Replica.Factory.class, replicas, (method, arguments, call) -> {
+            if (method.equals("open") && arguments[0] instanceof ReplicaContext context) {
+                victimStartedAgain |= isVictim(context);
+                arguments[0] = Interposer.wrap(ReplicaContext.class, context, "save", (checkpoint, save) -> {
+                    savedIndex = isVictim(context) ? ((Checkpoint) checkpoint).index() : savedIndex;
+                    return save.apply(checkpoint);
+                });
+            }
+            return call.get();
+        });
+    }
+
+    private boolean isVictim(ReplicaContext context) {
+        return victim != null
+                && context.node() == victim.node().id()
+                && context.shard().equals(victim.shard());
+    }
+
+    boolean victimStartedAgain() {
+        return victimStartedAgain;
+    }
+
+    /** As soon as it has stored the checkpoint that it saved last, or another in its place. */
     void restartVictim() {
-        world.scheduler().after(0, () -> {
-            victim.node().crash();
-            victim.node().start();
+        restartVictimFrom(savedIndex);
+    }
+
+    private void restartVictimFrom(long index) {
+        world.scheduler().after(1, () -> {
+            Checkpoint stored = victim.node().running() ? victim.disk().checkpoint() : null;
+            if (stored != null && stored.index() >= index) {
+                victim.node().crash();
+                victim.node().start();
+            } else {
+                restartVictimFrom(index);
+            }
         });
     }
 

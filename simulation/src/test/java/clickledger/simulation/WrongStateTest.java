@@ -51,7 +51,7 @@ class WrongStateTest {
     private static Set<String> run(Case one) {
         Trigger trigger = new Trigger(one.role(), one.seed());
         Schedule schedule = new Schedule(
-                one.seed(), Setup.small(16, false, 200), real -> one.value().in(real, trigger));
+                one.seed(), Setup.small(16, false, 200), real -> trigger.watching(one.value().in(real, trigger)));
         World world = schedule.world();
         boolean amidFaults = one.seed() % 2 == 1;
         if (amidFaults) {
@@ -76,11 +76,11 @@ class WrongStateTest {
         long endMs = schedule.sealAll();
         world.scheduler().runFor(20_000);
         schedule.auditEnd(endMs);
-        // A crash may take the wrong value away unseen, a lost disk the record of its mend, and a copy may spread it.
-        if (amidFaults) {
+        new MendAudit(new Inspector(world)).runBeside(trigger.victim());
+        // A crash may take the wrong value away unseen, and a lost disk the record of its mend.
+        if (amidFaults && (trigger.victim() == null || trigger.victimStartedAgain())) {
             return Set.of("amid faults");
         }
-        new MendAudit(new Inspector(world)).run();
         assertThat(trigger.victim()).as("the replica with the wrong value").isNotNull();
         // The others tell of a value that made its replica fail before any check had seen it.
         one.value()

@@ -11,16 +11,19 @@ import java.util.zip.CRC32;
  * Takes a second checksum of each file that a replica writes, by another polynomial than a {@link FileRef}'s. The CRC-32C
  * after each block of a {@link CheckedFile} cancels 16 bits of what that block does to the whole file's CRC-32C.
  *
+ * @param held takes the deletions
  * @param written gets the name and the checksum of each finished file, on the thread that wrote it
  */
-record ChecksummedFiles(FileStore files, ObjLongConsumer<String> written) implements FileStore {
+record ChecksummedFiles(FileStore files, HeldFiles held, ObjLongConsumer<String> written) implements FileStore {
     @Override
     public Sink create(String name) {
+        held.keep(name);
         return checksummed(name, files.create(name));
     }
 
     @Override
     public Sink createUncached(String name) {
+        held.keep(name);
         return checksummed(name, files.createUncached(name));
     }
 
@@ -82,6 +85,6 @@ record ChecksummedFiles(FileStore files, ObjLongConsumer<String> written) implem
 
     @Override
     public void delete(String name) {
-        files.delete(name);
+        held.delete(name);
     }
 }

@@ -26,6 +26,9 @@ sealed interface Ending {
         }
     }
 
+    /** Others contradict what it has made since its stored checkpoint, so it makes that again. */
+    record Disputed() implements Ending {}
+
     /** It needs another replica's checkpoint. */
     record Behind() implements Ending {}
 

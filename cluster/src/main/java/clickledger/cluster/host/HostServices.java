@@ -1,5 +1,8 @@
 package clickledger.cluster.host;
 
+import java.util.Map;
+import java.util.HashMap;
+import clickledger.core.replica.ShardId;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
 import clickledger.cluster.group.RaftNetwork;
@@ -24,7 +27,26 @@ record HostServices(
         ReadProbe reads,
         Incidents incidents,
         MendHistory mends,
-        Pacer catchUpPace) {
+        Pacer catchUpPace,
+ Map<ShardId, Disputes> disputes) {
+ HostServices(
+        NodeConfig config,
+        Placement placement,
+        Machine machine,
+        Transport transport,
+        Peers peers,
+        Shards shards,
+        RaftNetwork raft,
+        DiskIdentity identity,
+        DiskSpace space,
+        ReadProbe reads,
+        Incidents incidents,
+        MendHistory mends,
+        Pacer catchUpPace) { this(config, placement, machine, transport, peers, shards, raft, identity, space, reads, incidents, mends, catchUpPace, new HashMap<>()); }
+
+ /** On the node's loop. */
+ Disputes disputesOf(ShardId shard) { return disputes.computeIfAbsent(shard, _ -> new Disputes(this, shard)); }
+
     int self() {
         return transport.self();
     }

@@ -1,5 +1,7 @@
 package clickledger.cluster.host;
 
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.Claim;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.group.StateMachine;
 import clickledger.cluster.machine.Disk;
@@ -40,6 +42,8 @@ final class ReplicaRun implements StateMachine {
     final RaftMember member;
     final Applier applier;
     final Witness witness;
+    final HeldCheckpoints checkpoints;
+    final boolean replaysAfterDispute;
     final Recovery.Start recovered;
     final CompletableFuture<Ending> ending = new CompletableFuture<>();
 
@@ -76,9 +80,12 @@ final class ReplicaRun implements StateMachine {
         applier = new Applier(
                 member, services.loop(), loop, start == null ? -1 : start.index(), services.peers()::announce);
         lacksRoom = services.space().isLow();
+        replaysAfterDispute = services.disputesOf(shard).hasReplayedLately();
         witness = new Witness(this, services);
+        HeldFiles held = new HeldFiles(files, folder);
+        checkpoints = new HeldCheckpoints(this, services, held);
         checksummedFiles = new ChecksummedFiles(
-                files, (name, checksum) -> services.loop().execute(() -> witness.wrote(name, checksum)));
+                files, held, (name, checksum) -> services.loop().execute(() -> witness.wrote(name, checksum)));
     }
 
     static Refusal catchingUp(ShardId shard, int node) {
@@ -94,7 +101,11 @@ final class ReplicaRun implements StateMachine {
         loop.execute(() -> {
             try {
                 if (start != null) {
-                    factory.claims(shard, start.checkpoint()).forEach(context::attest);
+                    List<Claim> claims = factory.claims(shard, start.checkpoint());
+                    services.loop().execute(() -> {
+                        witness.stored(claims);
+                        witness.attest(claims);
+                    });
                 }
                 replica = factory.open(context, start == null ? null : start.checkpoint());
             } catch (FormatException e) {
@@ -239,6 +250,9 @@ final class ReplicaRun implements StateMachine {
 
     private void settle(CompletableFuture<Object> answer, Object value, @Nullable Throwable failure) {
         if (failure == null) {
+            if (value instanceof SaveCheckpoint.Logged(long index)) {
+                services.loop().execute(() -> checkpoints.want(index));
+            }
             answer.complete(value);
         } else if (Refusal.unwrap(failure) instanceof DamagedFileException damage) {
             suspects.add(damage.file());

@@ -280,6 +280,14 @@ final class ReplicaScrub {
                 });
     }
 
+    /** The census may have fetched it, and the status must not wait for a pass to come to it again. */
+    void copied(FileRef file) {
+        if (unrepaired.removeIf(named -> named.file().equals(file))) {
+            report();
+            Futures.orLog(save());
+        }
+    }
+
     private CompletableFuture<Done> forget(NamedFile named) {
         if (subject.hasEnded() || !unrepaired.remove(named)) {
             return Steps.done();

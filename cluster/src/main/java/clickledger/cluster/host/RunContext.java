@@ -90,12 +90,14 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
         List<FileRef> files = List.copyOf(checkpoint.files());
         return run.loop
                 .adopt(CompletableFuture.supplyAsync(() -> run.member.log().baseAt(index), services.loop()))
-                .thenCompose(base -> run.loop.blocking(() -> {
-                    List<Claim> claims = readBack(checkpoint);
-                    run.folder.writeCheckpoint(new StoredCheckpoint(base, checkpoint.state(), files));
-                    claims.forEach(this::attest);
-                    return Done.DONE;
-                }));
+                .thenCompose(base -> run.loop
+                        .blocking(() -> readBack(checkpoint))
+                        .thenCompose(claims -> hold(new StoredCheckpoint(base, checkpoint.state(), files), claims)));
+    }
+
+    private CompletableFuture<Done> hold(StoredCheckpoint checkpoint, List<Claim> claims) {
+        return run.loop.adopt(
+                Steps.done().thenComposeAsync(_ -> run.checkpoints.add(checkpoint, claims), services.loop()));
     }
 
     /** The log is trimmed behind a checkpoint, so one that couldn't be opened must not replace the last. */
@@ -112,7 +114,12 @@ record RunContext(ReplicaRun run, HostServices services, FetchPace fetchPace, Re
 
     @Override
     public void attest(Claim claim) {
-        services.loop().execute(() -> run.witness.attest(claim));
+        services.loop().execute(() -> run.witness.attest(List.of(claim)));
+    }
+
+    @Override
+    public boolean replaysAfterDispute() {
+        return run.replaysAfterDispute;
     }
 
     /** Not held to {@code copy.rate}: these copies must keep up with the clicks, whatever their rate. */

@@ -142,6 +142,7 @@ final class Scrubber {
                     .thenApply(search -> {
                         run.files.forget(file.name());
                         if (search.copied()) {
+                            scrub.copied(file);
                             services.incidents().repaired();
                             reportMend(file.name() + " was damaged, and has been copied again from another replica");
                         }

@@ -52,10 +52,9 @@ public final class DecisionChecks {
         calendar = context.spec().calendar();
         nextPeriod = saved == null ? context.spec().firstPeriod() : saved.nextPeriod();
         dueMs = calendar.cutMs(nextPeriod);
-        // The state that a copy replaced may have misled rules as leader, and can no longer be checked.
-        reviewThrough = saved == null
-                ? 0
-                : saved.node() == context.node() ? saved.reviewThrough() : calendar.periodOf(shard.stampMs()) + 2;
+        // The state that a copy or a replay replaced may have misled rules as leader, and can no longer be checked.
+        boolean replaced = context.replaysAfterDispute() || (saved != null && saved.node() != context.node());
+        reviewThrough = replaced ? calendar.periodOf(shard.stampMs()) + 2 : saved == null ? 0 : saved.reviewThrough();
     }
 
     public Saved saved() {

@@ -16,6 +16,8 @@ public record Claim(Derived kind, String name, long digest) {
     /** Older ones were compared when they were new. */
     private static final int NEWEST_OF_A_KIND = 256;
 
+    private static final String STATE = "the state after entry ";
+
     /** {@code value} is anything that {@link Wire#pack} takes. */
     public static Claim of(Derived kind, String name, Object value) {
         CRC32C crc = new CRC32C();
@@ -25,7 +27,11 @@ public record Claim(Derived kind, String name, long digest) {
 
     /** For a checkpoint's state that is in no file. */
     public static Claim ofState(Checkpoint checkpoint, Object state) {
-        return of(Derived.CHECKPOINT, "the state after entry " + checkpoint.index(), state);
+        return of(Derived.CHECKPOINT, STATE + checkpoint.index(), state);
+    }
+
+    public boolean isOfState() {
+        return name.startsWith(STATE);
     }
 
     /** For the newest values of a list that has the oldest first, so that age costs nothing. */

@@ -52,13 +52,19 @@ public interface ReplicaContext extends Mends {
     CompletableFuture<Done> readBarrier();
 
     /**
-     * Makes the checkpoint durable and lets the log be trimmed up to it. Its files must be finished. One save at a
-     * time; a file that only earlier checkpoints name may be deleted once the future completes.
+     * Hands the checkpoint over. The host stores it and trims the log once other replicas have made the same, so a restart
+     * may still begin at an earlier one. Its files must be finished. One save at a time; a file that only earlier
+     * checkpoints name may be deleted once the future completes.
      */
     CompletableFuture<Done> save(Checkpoint checkpoint);
 
-    /** Has the claim compared with the other replicas' within seconds. If they outvote it, this replica copies their state. */
+    /** Has the claim compared with the other replicas' within seconds. If they contradict it, this replica's state is made again. */
     void attest(Claim claim);
+
+    /** Whether this replica starts again because others contradicted it, so that it may have answered wrongly before. */
+    default boolean replaysAfterDispute() {
+        return false;
+    }
 
     /** Copies a finished file from a node's replica of this shard into {@link #files}, verified and durable. */
     CompletableFuture<Done> fetch(int node, FileRef file);

@@ -1,0 +1,132 @@
+package clickledger.cluster.host;
+
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds a run's checkpoints in memory until a majority has made the same. Only then is one stored, offered to others, and
+ * allowed to trim the log. So no copy gives a wrong value a second vote, and a replay undoes it. It runs on the node's loop.
+ */
+final class HeldCheckpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(HeldCheckpoints.class);
+
+    /** A replica that runs alone must not let its log and its next start grow without end. */
+    private static final long PATIENCE_MS = 600_000;
+
+    /** While a backup, a copy or a full disk waits. */
+    private static final long SHORT_PATIENCE_MS = 3000;
+
+    private static final int MAX_HELD = 16;
+
+    private record Held(StoredCheckpoint checkpoint, List<Claim> claims, long sinceMs) {}
+
+    private final ReplicaRun run;
+    private final HostServices services;
+    private final HeldFiles files;
+
+    /** The oldest first. */
+    private final List<Held> held = new ArrayList<>();
+
+    private CompletableFuture<Done> storing = Steps.done();
+    private long wantedIndex = -1;
+
+    HeldCheckpoints(ReplicaRun run, HostServices services, HeldFiles files) {
+        this.run = run;
+        this.services = services;
+        this.files = files;
+    }
+
+    /** It waits for no other replica, but for the disk if a checkpoint is due, and fails if that can't be stored. */
+    CompletableFuture<Done> add(StoredCheckpoint checkpoint, List<Claim> claims) {
+        if (held.size() == MAX_HELD) {
+            // The oldest tells how long the wait has lasted.
+            run.witness.withdrawState(held.remove(1).claims());
+        }
+        held.add(new Held(checkpoint, claims, services.nowMs()));
+        holdFiles();
+        run.witness.attest(claims);
+        run.witness.hurry();
+        storing = storing.exceptionally(_ -> Done.DONE).thenCompose(_ -> storeNewestDue());
+        return storing;
+    }
+
+    /** Somebody waits for a checkpoint at this index or a later one. */
+    void want(long index) {
+        wantedIndex = index;
+        run.witness.hurry();
+    }
+
+    /** Whether it would store a checkpoint now, whatever the others say. */
+    boolean isOverdue() {
+        return held.stream().anyMatch(this::isOverdue);
+    }
+
+    void storeIfDue() {
+        if (storing.isDone()) {
+            storing = storeNewestDue();
+            Futures.whenDone(storing, (_, failure) -> {
+                if (failure != null && !run.ending.isDone()) {
+                    LOG.warn(
+                            "{} cannot store its checkpoint: {}",
+                            run.shard,
+                            Refusal.unwrap(failure).toString());
+                }
+            });
+        }
+    }
+
+    private CompletableFuture<Done> storeNewestDue() {
+        if (run.ending.isDone() || run.witness.awaitsReplay()) {
+            return Steps.done();
+        }
+        boolean overdue = isOverdue();
+        return held.reversed().stream()
+                .filter(each -> overdue || run.witness.vouchesFor(each.claims()))
+                .findFirst()
+                .map(due -> store(due).thenCompose(_ -> storeNewestDue()))
+                .orElseGet(Steps::done);
+    }
+
+    private boolean isOverdue(Held one) {
+        boolean wanted = wantedIndex >= 0 && one.checkpoint().index() >= wantedIndex;
+        return services.nowMs() - one.sinceMs()
+                >= (wanted || services.space().isLow() ? SHORT_PATIENCE_MS : PATIENCE_MS);
+    }
+
+    private CompletableFuture<Done> store(Held due) {
+        long index = due.checkpoint().index();
+        run.witness.stored(due.claims());
+        return inFolder(() -> run.folder.writeCheckpoint(due.checkpoint())).thenCompose(_ -> {
+            while (!held.isEmpty() && held.getFirst().checkpoint().index() < index) {
+                run.witness.withdrawState(held.removeFirst().claims());
+            }
+            held.remove(due);
+            wantedIndex = index >= wantedIndex ? -1 : wantedIndex;
+            holdFiles();
+            return files.hasPutOff() ? inFolder(files::deleteReleased) : Steps.done();
+        });
+    }
+
+    private void holdFiles() {
+        files.hold(held.stream().map(each -> each.checkpoint().files()).toList());
+    }
+
+    private interface Work {
+        void run() throws Exception;
+    }
+
+    /** The run's end waits for it. */
+    private CompletableFuture<Done> inFolder(Work work) {
+        return services.loop().adopt(run.loop.blocking(() -> {
+            work.run();
+            return Done.DONE;
+        }));
+    }
+}

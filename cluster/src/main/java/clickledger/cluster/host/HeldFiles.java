@@ -1,0 +1,71 @@
+package clickledger.cluster.host;
+
+import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
+
+/**
+ * Puts off a replica's deletions of the files that its stored checkpoint or a {@link HeldCheckpoints held one} still needs.
+ * A crash forgets them, and the replica then deletes those files again. For any thread.
+ */
+final class HeldFiles {
+    private final FileStore files;
+    private final ShardFolder folder;
+    private final Set<String> putOff = new ConcurrentSkipListSet<>();
+    private volatile List<List<FileRef>> held = List.of();
+
+    HeldFiles(FileStore files, ShardFolder folder) {
+        this.files = files;
+        this.folder = folder;
+    }
+
+    /** Takes what each held checkpoint lists. It doesn't wait. */
+    void hold(List<List<FileRef>> lists) {
+        held = lists;
+    }
+
+    /** It doesn't wait. */
+    boolean hasPutOff() {
+        return !putOff.isEmpty();
+    }
+
+    synchronized void delete(String name) {
+        if (putOff.contains(name)) {
+            return;
+        }
+        // Listed first, so that a store which ends meanwhile either finds it or is seen below.
+        putOff.add(name);
+        deleteUnlessNeeded(name);
+    }
+
+    /** Before a file of that name is written again. */
+    void keep(String name) {
+        if (putOff.contains(name)) {
+            synchronized (this) {
+                putOff.remove(name);
+            }
+        }
+    }
+
+    synchronized void deleteReleased() {
+        putOff.forEach(this::deleteUnlessNeeded);
+    }
+
+    private void deleteUnlessNeeded(String name) {
+        List<List<FileRef>> lists = held;
+        boolean needed = !lists.isEmpty()
+                && Stream.concat(lists.stream(), Stream.of(folder.listedFiles()))
+                        .flatMap(List::stream)
+                        .anyMatch(file -> file.name().equals(name));
+        if (!needed) {
+            try {
+                files.delete(name);
+            } finally {
+                putOff.remove(name);
+            }
+        }
+    }
+}
