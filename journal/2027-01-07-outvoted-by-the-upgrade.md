@@ -13,5 +13,6 @@ run, which was already left out of the claims, with all that it is merged into. 
 Giving each form a claim of its own would have kept the comparison, but merged runs mix the forms, and a checkpoint would have had to say how. That is a new format.
 
 **Cost.** The verdicts of the last minutes before the upgrade, and runs of up to 8 days that they merge into, are checked by the recount's digests but not between replicas.
+In place of that, each such run is made twice on its replica, which finds an error of writing or merging, though not one that was already in memory.
 
 **Tests.** `ControlClaimsTest` and `LoggedBoundariesTest.noRunThatIsMadeFromALogOf020IsCompared`.

@@ -16,10 +16,14 @@ A replica that is outvoted on something newer only replays. Where two differ and
 | Make the save wait for the others | Simpler, but the slower replica would pace the leader, and a lone one would stop |
 | Wait until every claim is confirmed | Replicas merge files at their own pace, so an idle shard would wait for its next checkpoint. The state's claim and no objection are enough |
 
-**Cost.** Each checkpoint takes a few small messages, and is stored a round trip later. A replica that runs alone keeps up to 10 minutes more log, and replays that after a crash. A sound replica replays once when its only peer errs.
+Ledger merges and statements have checks of their own, so they need no second replica before they are stored. Merged verdict runs had none, and are now made twice.
+
+**Cost.** A merge of verdict runs takes twice the CPU. Each checkpoint takes a few small messages, and is stored a round trip later. A replica that runs alone keeps up to 10 minutes more log, and replays that after a crash. A sound replica replays once when its only peer errs.
 No format changes, and a node of the release before answers the same questions.
 
 **What is left.** A replica that has run alone for 10 minutes, or for 3 s while a backup, a copy or a full disk waits, stores its checkpoint unconfirmed. Never storing it would fill the disk and stop catch-up.
+
+**Wrong guess.** At first an objection lapsed when its replica no longer knew the claim. The sound one forgets it while it replays, and the wrong leader stored its checkpoint in that moment.
 
 **Tests.** `SpreadingStateTest` was the expected failure, and passes. It has gained disputes between two replicas, and three that are outvoted at once. `WrongStateTest` audits the mends amid faults again,
 and asks there too that the mend is told, unless the replica started again first. Its wrong checkpoints restart their node once they are stored. In `OutvotedStateTest` the wrong claim now survives the replay, so that the replica must copy.

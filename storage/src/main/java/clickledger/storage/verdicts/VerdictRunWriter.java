@@ -13,8 +13,22 @@ final class VerdictRunWriter {
 
     private VerdictRunWriter() {}
 
-    /** {@code mostItems} sizes the directory; a merge doesn't know beforehand how many ids repeat. */
+    /**
+     * No other replica vouches for a rebuilt run, nor in time for a merged one, so those are made twice.
+     *
+     * @param mostItems sizes the directory; a merge doesn't know beforehand how many ids repeat
+     */
     static RunInfo write(FileStore files, String name, RunInfo.Span span, Iterable<Item> items, long mostItems) {
+        RunInfo written = writeOnce(files, name, span, items, mostItems);
+        if ((written.isRebuilt() || span.generations() > 1)
+                && !written.equals(writeOnce(new DiscardingStore(), name, span, items, mostItems))) {
+            throw new IllegalStateException(name + " came out otherwise the second time");
+        }
+        return written;
+    }
+
+    private static RunInfo writeOnce(
+            FileStore files, String name, RunInfo.Span span, Iterable<Item> items, long mostItems) {
         int buckets = Buckets.countFor(mostItems);
         ByteBuffer directory = ByteBuffer.allocate(Buckets.directoryBytes(buckets));
         boolean anyWaiting = false;

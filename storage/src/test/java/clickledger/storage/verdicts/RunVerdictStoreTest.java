@@ -1,5 +1,7 @@
 package clickledger.storage.verdicts;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
 import static clickledger.core.clicks.verdicts.VerdictStore.RETENTION_MS;
 import static clickledger.testkit.CountingModel.DAY_MS;
@@ -34,6 +36,19 @@ class RunVerdictStoreTest {
     private VerdictStore store = new RunVerdictStore(files, loop, KEY, null, 0);
     private long nowMs = 20_000 * DAY_MS;
     private byte[] state;
+
+    @ParameterizedTest
+    @CsvSource({"histories-0-3.run, 3", "histories-0-0-rebuilt.run, 0"})
+    void aRunThatNoOtherReplicaVouchesForMustComeOutTheSameTwice(String name, long lastGeneration) {
+        byte[] value = {0};
+        Iterable<Item> onceWrong = () -> List.of(
+                        new Item(1, ClickIds.pack("a"), VerdictStore.NOT_WAITING, new byte[] {value[0]++}))
+                .iterator();
+
+        assertThatThrownBy(() -> VerdictRunWriter.write(
+                        new MemoryFileStore(), name, new RunInfo.Span(0, lastGeneration, 0, 0), onceWrong, 1))
+                .hasMessage(name + " came out otherwise the second time");
+    }
 
     @Test
     void theNewestValueSurvivesFlushesMergesAndRestarts() {
