@@ -112,7 +112,8 @@ public final class Archive {
             case WriteSegment(long number) -> onceRolled(number, ROLL_POLLS, () -> copies.write(number));
             case CheckSegment(ArchivedSegment segment) ->
                 onceRolled(segment.number(), ROLL_POLLS, () -> checks.check(segment));
-            case CopySegment(ArchivedSegment segment, int fromNode) -> copies.copy(segment, fromNode);
+            case CopySegment(ArchivedSegment segment, int fromNode) ->
+ checks.requireNoSoundRival(segment).thenCompose(_ -> copies.copy(segment, fromNode));
             case CarriedFiles.Keep keep -> carried.keep(keep);
             case CarriedFiles.Copy copy -> carried.copy(copy);
             default ->

@@ -1,5 +1,6 @@
 package clickledger.core.clicks.archive;
 
+import java.util.Optional;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.io.FileRef;
@@ -102,8 +103,11 @@ final class LocalCopies implements ArchivedRows {
 
     /** By a slow copy of a rejected file that has its name. */
     private boolean isBeingReplaced(FileRef file) {
-        return copying.keySet().stream()
-                .flatMap(segment -> segment.files().stream())
+        return copying.keySet().stream().anyMatch(segment -> clashes(segment, file));
+    }
+
+    private static boolean clashes(ArchivedSegment segment, FileRef file) {
+        return segment.files().stream()
                 .map(ArchiveFile::ref)
                 .anyMatch(other -> other.name().equals(file.name()) && !other.equals(file));
     }
@@ -178,6 +182,13 @@ final class LocalCopies implements ArchivedRows {
             }
             return all;
         });
+    }
+
+    /** What this run wrote of an unlisted segment, if a copy of these files would put other bytes under one of its names. */
+    Optional<ArchivedSegment> rivalOf(ArchivedSegment segment) {
+        return Optional.ofNullable(written.get(segment.number()))
+                .filter(own -> own.number() >= catalog.listedCount()
+                        && own.files().stream().map(ArchiveFile::ref).anyMatch(file -> clashes(segment, file)));
     }
 
     boolean wroteItself(ArchivedSegment segment) {

@@ -1,5 +1,6 @@
 package clickledger.core.clicks.archive;
 
+import clickledger.core.replica.Done;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Derived;
@@ -34,6 +35,24 @@ record SegmentChecks(
                     }
                     return segment.withDigest(logged);
                 });
+    }
+
+    /**
+     * A name holds a file's hash, so of two files with one name and other bytes, one is wrong. This replica's lookups read its
+     * own, which a wrong copy must not replace.
+     */
+    CompletableFuture<Done> requireNoSoundRival(ArchivedSegment offered) {
+        return copies.rivalOf(offered)
+                .map(own -> check(own).handle((_, failure) -> {
+                    if (failure == null) {
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                "node " + context.node() + " has sound files of segment " + own.number()
+                                        + " under those names");
+                    }
+                    return Done.DONE;
+                }))
+                .orElseGet(() -> CompletableFuture.completedFuture(Done.DONE));
     }
 
     private Optional<String> findFault(ArchivedSegment segment, SegmentInfo rolled, RowsDigest logged) {
