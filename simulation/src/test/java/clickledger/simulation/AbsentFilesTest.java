@@ -113,6 +113,21 @@ class AbsentFilesTest {
     }
 
     @Test
+    void aNodeIsHealthyOnceItsFilesAreFetchedThoughItScrubsSlowly() {
+        first.crash();
+        COLD.forEach(first.dataDisk()::takeTargetAway);
+        first.dataDisk().setFreeBytes(1200);
+        first.setScrubsSlowly(true);
+        first.start();
+        await(first::ready);
+        first.dataDisk().setFull(false);
+
+        await(() -> replica(first).disk().isWhole());
+
+        assertThat(scheduler.runUntil(() -> isHealthy(first), 5000)).isTrue();
+    }
+
+    @Test
     void noReplicaMovesWhileTheColdDiskIsAway() {
         writeTheDays(4);
         List<Member> before = world.group(SHARD).members();
