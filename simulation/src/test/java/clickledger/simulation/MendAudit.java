@@ -1,14 +1,14 @@
 package clickledger.simulation;
 
-import java.util.function.BiPredicate;
-import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Member;
 import clickledger.cluster.host.HostReport;
 import clickledger.core.replica.Derived;
+import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /** Sound replicas make the same of the same log, so none may have been outvoted unless a test planted a wrong value on it. */
 record MendAudit(Inspector inspector) {

@@ -34,12 +34,15 @@ class RivalFileTest {
         // The replicas take turns to write, as long as no copy succeeds.
         world.scheduler().runFor(10_000);
         assertThat(world.group(ShardId.click(0)).members())
-                .allMatch(member -> member.disk().files().list().stream().anyMatch(name -> name.startsWith(FIRST_FILE)));
+                .allMatch(
+                        member -> member.disk().files().list().stream().anyMatch(name -> name.startsWith(FIRST_FILE)));
 
         trigger.arm(world);
         world.scheduler().runFor(10_000);
 
-        assertThat(fetched).filteredOn(file -> file.name().startsWith(FIRST_FILE)).hasSize(1);
+        assertThat(fetched)
+                .filteredOn(file -> file.name().startsWith(FIRST_FILE))
+                .hasSize(1);
         assertThat(trigger.victim().node().report().mends())
                 .map(HostReport.Mended::kind)
                 .contains(Derived.ARCHIVE_FILE.label());

@@ -1,24 +1,24 @@
 package clickledger.simulation;
 
-import java.util.Map;
-import java.util.TreeMap;
-import clickledger.core.replica.Claim;
-import clickledger.core.replica.Derived;
-import clickledger.core.replica.SaveCheckpoint;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Claim;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A wrong value that is copied before it is compared must not become the majority's. {@link WrongStateTest} meets that only by chance. */
 class SpreadingStateTest {
@@ -74,8 +74,8 @@ class SpreadingStateTest {
         world.nodes().forEach(Node::noteWrongState);
         runs.forEach((node, run) -> {
             runs.keySet()
-                    .forEach(wrong ->
-                            run.attest(new Claim(Derived.LEDGER_RUN, "planted on " + wrong, wrong.equals(node) ? 1 : 0)));
+                    .forEach(wrong -> run.attest(
+                            new Claim(Derived.LEDGER_RUN, "planted on " + wrong, wrong.equals(node) ? 1 : 0)));
         });
         // All three save at its entry, and so compare at the same moment.
         var _ = world.outside().callLeader(ShardId.ledger(0), new SaveCheckpoint(), 1000);

@@ -1,9 +1,9 @@
 package clickledger.simulation;
 
-import clickledger.core.replica.Replica;
-import clickledger.simulation.world.Interposer;
 import clickledger.core.replica.Checkpoint;
+import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
+import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.World;
 import java.util.SplittableRandom;

@@ -9,6 +9,7 @@ import clickledger.core.ledger.store.RunStore;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
 import clickledger.storage.runs.PackedRunStore;
@@ -27,6 +28,41 @@ class WrongLedgerTest {
     @Test
     void oneWrongBitInOneReplicasPublishLeavesNoTrace() {
         Runs.all(IntStream.range(0, SEEDS).boxed().toList(), seed -> "seed " + seed, WrongLedgerTest::run);
+    }
+
+    @Test
+    void aLeaderThatAloneCannotWriteItsStatementHoldsUpNoSeal() {
+        AtomicInteger wrongNode = new AtomicInteger();
+        Schedule schedule = new Schedule(0, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
+            Replica.Factory ledger = LedgerReplica.factory(
+                    (files, mends) -> Interposer.wrap(
+                            RunStore.class, new PackedRunStore(files, mends), "writeStatement", (period, write) -> {
+                                if (context.node() == wrongNode.get()) {
+                                    throw new IllegalStateException("planted");
+                                }
+                                return write.apply(period);
+                            }),
+                    LedgerLimits.TINY);
+            return (context.shard().equals(ShardId.ledger(0)) ? ledger : real).open(context, checkpoint);
+        });
+        for (int step = 0; step < 20; step++) {
+            schedule.sendThenSkip(8, 60_000);
+        }
+        schedule.world().scheduler().runFor(60_000);
+        Node leader = schedule.world().group(ShardId.ledger(0)).members().stream()
+                .filter(Member::believesItLeads)
+                .findAny()
+                .orElseThrow()
+                .node();
+        leader.noteWrongState();
+        wrongNode.set(leader.id());
+
+        long endMs = schedule.sealAll();
+        schedule.world().scheduler().runFor(60_000);
+
+        schedule.audit(endMs);
+        assertThat(leader.report().mends())
+                .anyMatch(mend -> mend.lastDetail().endsWith("so it copied another replica's state"));
     }
 
     private static Schedule.Outcome run(int seed) {

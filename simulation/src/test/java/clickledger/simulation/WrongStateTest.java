@@ -51,7 +51,9 @@ class WrongStateTest {
     private static Set<String> run(Case one) {
         Trigger trigger = new Trigger(one.role(), one.seed());
         Schedule schedule = new Schedule(
-                one.seed(), Setup.small(16, false, 200), real -> trigger.watching(one.value().in(real, trigger)));
+                one.seed(),
+                Setup.small(16, false, 200),
+                real -> trigger.watching(one.value().in(real, trigger)));
         World world = schedule.world();
         boolean amidFaults = one.seed() % 2 == 1;
         if (amidFaults) {

@@ -37,7 +37,10 @@ final class Disputes {
         if (outvoted) {
             tellWrong(claims.getFirst(), "a majority's");
         } else {
-            LOG.warn("{} replays its log, since {} differs from another replica's", shard, claims.getFirst().name());
+            LOG.warn(
+                    "{} replays its log, since {} differs from another replica's",
+                    shard,
+                    claims.getFirst().name());
             doubted = claims.stream().collect(Collectors.toMap(Claim::name, claim -> claim));
         }
     }

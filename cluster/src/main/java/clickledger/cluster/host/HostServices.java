@@ -1,8 +1,5 @@
 package clickledger.cluster.host;
 
-import java.util.Map;
-import java.util.HashMap;
-import clickledger.core.replica.ShardId;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
 import clickledger.cluster.group.RaftNetwork;
@@ -11,7 +8,10 @@ import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Transport;
+import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What all the replicas of a node share. */
 record HostServices(
@@ -28,24 +28,42 @@ record HostServices(
         Incidents incidents,
         MendHistory mends,
         Pacer catchUpPace,
- Map<ShardId, Disputes> disputes) {
- HostServices(
-        NodeConfig config,
-        Placement placement,
-        Machine machine,
-        Transport transport,
-        Peers peers,
-        Shards shards,
-        RaftNetwork raft,
-        DiskIdentity identity,
-        DiskSpace space,
-        ReadProbe reads,
-        Incidents incidents,
-        MendHistory mends,
-        Pacer catchUpPace) { this(config, placement, machine, transport, peers, shards, raft, identity, space, reads, incidents, mends, catchUpPace, new HashMap<>()); }
+        Map<ShardId, Disputes> disputes) {
+    HostServices(
+            NodeConfig config,
+            Placement placement,
+            Machine machine,
+            Transport transport,
+            Peers peers,
+            Shards shards,
+            RaftNetwork raft,
+            DiskIdentity identity,
+            DiskSpace space,
+            ReadProbe reads,
+            Incidents incidents,
+            MendHistory mends,
+            Pacer catchUpPace) {
+        this(
+                config,
+                placement,
+                machine,
+                transport,
+                peers,
+                shards,
+                raft,
+                identity,
+                space,
+                reads,
+                incidents,
+                mends,
+                catchUpPace,
+                new HashMap<>());
+    }
 
- /** On the node's loop. */
- Disputes disputesOf(ShardId shard) { return disputes.computeIfAbsent(shard, _ -> new Disputes(this, shard)); }
+    /** On the node's loop. */
+    Disputes disputesOf(ShardId shard) {
+        return disputes.computeIfAbsent(shard, _ -> new Disputes(this, shard));
+    }
 
     int self() {
         return transport.self();

@@ -1,7 +1,5 @@
 package clickledger.cluster.host;
 
-import clickledger.core.replica.SaveCheckpoint;
-import clickledger.core.replica.Claim;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.group.StateMachine;
 import clickledger.cluster.machine.Disk;
@@ -10,12 +8,14 @@ import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatException;
+import clickledger.core.replica.Claim;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Entry;
 import java.util.ArrayList;

@@ -1,25 +1,25 @@
 package clickledger.cluster.host;
 
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Claim;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the {@link Claim}s of one run of a replica with those of the shard's other voters. It runs on the node's loop. */
 final class Witness {
@@ -53,7 +53,7 @@ final class Witness {
         List<Integer> against(Claim claim) {
             return byNode.entrySet().stream()
                     .filter(vote -> vote.getValue() != claim.digest())
-.map(Map.Entry::getKey)
+                    .map(Map.Entry::getKey)
                     .toList();
         }
     }
@@ -128,7 +128,9 @@ final class Witness {
 
     /** Whether a dispute is open that a replay may settle, so that the stored checkpoint must stay. */
     boolean awaitsReplay() {
-        return !disputed.isEmpty() && !disputes.hasReplayedLately() && !replayable().isEmpty();
+        return !disputed.isEmpty()
+                && !disputes.hasReplayedLately()
+                && !replayable().isEmpty();
     }
 
     private void remember(Claim claim) {
@@ -247,7 +249,8 @@ final class Witness {
     }
 
     private boolean isOutvoted(Claim claim) {
-        Collection<Long> heard = Objects.requireNonNull(disputed.get(claim)).byNode.values();
+        Collection<Long> heard =
+                Objects.requireNonNull(disputed.get(claim)).byNode.values();
         return heard.stream().anyMatch(digest -> Collections.frequency(heard, digest) >= majority());
     }
 

@@ -1,7 +1,5 @@
 package clickledger.storage.verdicts;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
 import static clickledger.core.clicks.verdicts.VerdictStore.RETENTION_MS;
 import static clickledger.testkit.CountingModel.DAY_MS;
@@ -27,6 +25,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RunVerdictStoreTest {
     private static final long KEY = 42;
@@ -41,9 +41,9 @@ class RunVerdictStoreTest {
     @CsvSource({"histories-0-3.run, 3", "histories-0-0-rebuilt.run, 0"})
     void aRunThatNoOtherReplicaVouchesForMustComeOutTheSameTwice(String name, long lastGeneration) {
         byte[] value = {0};
-        Iterable<Item> onceWrong = () -> List.of(
-                        new Item(1, ClickIds.pack("a"), VerdictStore.NOT_WAITING, new byte[] {value[0]++}))
-                .iterator();
+        Iterable<Item> onceWrong =
+                () -> List.of(new Item(1, ClickIds.pack("a"), VerdictStore.NOT_WAITING, new byte[] {value[0]++}))
+                        .iterator();
 
         assertThatThrownBy(() -> VerdictRunWriter.write(
                         new MemoryFileStore(), name, new RunInfo.Span(0, lastGeneration, 0, 0), onceWrong, 1))

@@ -113,7 +113,7 @@ public final class Archive {
             case CheckSegment(ArchivedSegment segment) ->
                 onceRolled(segment.number(), ROLL_POLLS, () -> checks.check(segment));
             case CopySegment(ArchivedSegment segment, int fromNode) ->
- checks.requireNoSoundRival(segment).thenCompose(_ -> copies.copy(segment, fromNode));
+                checks.requireNoSoundRival(segment).thenCompose(_ -> copies.copy(segment, fromNode));
             case CarriedFiles.Keep keep -> carried.keep(keep);
             case CarriedFiles.Copy copy -> carried.copy(copy);
             default ->

@@ -1,9 +1,9 @@
 package clickledger.core.clicks.archive;
 
-import clickledger.core.replica.Done;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Derived;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.Optional;

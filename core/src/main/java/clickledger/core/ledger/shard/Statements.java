@@ -1,6 +1,7 @@
 package clickledger.core.ledger.shard;
 
 import clickledger.core.io.FileRef;
+import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.read.View;
@@ -30,6 +31,7 @@ final class Statements {
 
     private static final long FIRST_PAUSE_MS = 1000;
     private static final long LONGEST_PAUSE_MS = 600_000;
+    private static final long ASK_TIMEOUT_MS = 5000;
 
     /** A held line is several objects, and takes as much memory as this many ads of a ranking. */
     private static final int ADS_PER_LINE = 4;
@@ -134,11 +136,37 @@ final class Statements {
                         return CompletableFuture.completedFuture(Objects.requireNonNull(attempt.written()));
                     }
                     context.mended(Derived.STATEMENT, fault);
+                    if (pauseMs > FIRST_PAUSE_MS) {
+                        stopIfAnotherHas(chain.period());
+                    }
                     CompletableFuture<Done> paused = new CompletableFuture<>();
                     context.loop().schedule(pauseMs, () -> paused.complete(Done.DONE));
                     return paused.thenCompose(
                             _ -> writeUntilRight(chain, before, Math.min(2 * pauseMs, LONGEST_PAUSE_MS)));
                 });
+    }
+
+    /** Then the fault is this replica's alone. A stop passes on its lead, and repeated stops make it copy another's state. */
+    private void stopIfAnotherHas(int period) {
+        String day = BillingCalendar.name(period);
+        for (int node : context.voters()) {
+            if (node != context.node()) {
+                context.loop()
+                        .orStop(context.shards()
+                                .callReplica(node, context.shard(), new ListSealedFiles(period), ASK_TIMEOUT_MS)
+                                .handle((found, failure) -> {
+                                    if (failure == null
+                                            && fault != null
+                                            && found.files().stream()
+                                                    .anyMatch(
+                                                            file -> file.name().startsWith(day))) {
+                                        throw new IllegalStateException("it cannot write the statement of " + day
+                                                + ", which node " + node + " has");
+                                    }
+                                    return Done.DONE;
+                                }));
+            }
+        }
     }
 
     private Attempt write(View view, Chain chain, @Nullable Written before) {
