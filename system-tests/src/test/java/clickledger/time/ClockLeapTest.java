@@ -1,5 +1,6 @@
 package clickledger.time;
 
+import java.nio.file.Files;
 import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +69,25 @@ class ClockLeapTest {
             backUp();
             assertThat(folder.resolve("backups/000001.snapshot")).exists();
             assertThat(folder.resolve("backups/000002.snapshot")).doesNotExist();
+        }
+    }
+
+    @Test
+    void nothingFollowsALeapThoughEveryConfigurationFolderHasLostItsTime() throws IOException {
+        try (EmbeddedCluster cluster = start(true)) {
+            String today = LocalDate.now(ZoneOffset.UTC).toString();
+            awaitAnswer(Instant.now(), "accepted");
+            run("status", "--wait").succeeded();
+            for (int node = 1; node <= 3; node++) {
+                cluster.stop(node);
+                Files.deleteIfExists(cluster.config(node).configDir().resolve("clock"));
+            }
+            shift = LEAP;
+            for (int node = 1; node <= 3; node++) {
+                cluster.start(node);
+            }
+
+            assertTheLeapIsNotFollowed(today);
         }
     }
 

@@ -56,7 +56,9 @@ public record Replication(Peers peers, Router router, RaftHost host) {
     }
 
     private static NodeClock openClock(NodeConfig config, Machine machine, RosterCopy roster) throws IOException {
-        ClockFile file = new ClockFile(machine);
+        ClockFile file = new ClockFile(machine, machine.config());
+        ClockFile spare = new ClockFile(machine, machine.data());
+        NodeClock.Saved stood = file.read();
         return new NodeClock(
                 new NodeClock.Surroundings(
                         config.nodeId(),
@@ -65,7 +67,11 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                         machine.loop()::elapsedMs,
                         () -> roster.current().seats().size(),
                         () -> roster.current().quorum(),
-                        saved -> file.save(saved.readableBy(roster.current().formatVersion()))),
-                file.read());
+                        saved -> {
+                            NodeClock.Saved readable = saved.readableBy(roster.current().formatVersion());
+                            file.save(readable);
+                            spare.save(readable);
+                        }),
+                stood == null ? spare.read() : stood);
     }
 }

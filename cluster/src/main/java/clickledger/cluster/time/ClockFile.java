@@ -1,5 +1,6 @@
 package clickledger.cluster.time;
 
+import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.SmallFile;
 import clickledger.core.replica.Futures;
@@ -8,25 +9,27 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Where a node's cluster time stood. It lies beside the configuration, so that it outlasts the data disk. */
+/** Where a node's cluster time stood. A node has one beside its configuration and one with its data, so that losing either folder loses no time. */
 public final class ClockFile {
     private static final Logger LOG = LoggerFactory.getLogger(ClockFile.class);
     private static final String FILE = "clock";
     private static final int FORMAT = 1;
 
     private final Machine machine;
+    private final Disk disk;
 
     // Confined to the node's loop.
     private NodeClock.@Nullable Saved unsaved;
     private boolean saving;
     private boolean failing;
 
-    public ClockFile(Machine machine) {
+    public ClockFile(Machine machine, Disk disk) {
+        this.disk = disk;
         this.machine = machine;
     }
 
     public NodeClock.@Nullable Saved read() throws IOException {
-        return SmallFile.readUnlessDamaged(machine.config(), FILE, FORMAT, NodeClock.Saved.class)
+        return SmallFile.readUnlessDamaged(disk, FILE, FORMAT, NodeClock.Saved.class)
                 .orElse(null);
     }
 
@@ -47,12 +50,12 @@ public final class ClockFile {
         unsaved = null;
         Futures.whenDone(
                 machine.loop().blocking(() -> {
-                    SmallFile.write(machine.config(), FILE, FORMAT, next);
+                    SmallFile.write(disk, FILE, FORMAT, next);
                     return next;
                 }),
                 (_, failure) -> {
                     if (failure != null && !failing) {
-                        LOG.warn("cannot save the cluster time: {}", failure.toString());
+                        LOG.warn("cannot save the cluster time in {}: {}", disk.describe(FILE), failure.toString());
                     }
                     failing = failure != null;
                     saving = false;

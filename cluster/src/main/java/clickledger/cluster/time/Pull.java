@@ -28,6 +28,9 @@ final class Pull {
     /** The same for a few clicks, whose only proof is that no others come. */
     private static final long LONGEST_SILENCE_MS = 15 * 60_000;
 
+    /** Old clicks that let the time gain less than a minute in so long are no backlog, which would catch up. */
+    private static final long LONGEST_HOLD_MS = 15 * 60_000;
+
     private static final long NONE = Long.MIN_VALUE;
 
     private final boolean local;
@@ -44,6 +47,9 @@ final class Pull {
     private boolean offered;
     private long onlyEarlySinceMs = NONE;
     private long oldestEarlyOffsetMs;
+    private long gainedOffsetMs = NONE;
+    private long gainedAtMs;
+    private boolean heldTooLong;
 
     /** @param local whether any one click sets the goal */
     Pull(boolean local) {
@@ -66,7 +72,7 @@ final class Pull {
                 goalOffsetMs = Math.max(goalOffsetMs, timeMs - elapsedMs);
             }
         }
-        if (oldestValidMs < nowMs) {
+        if (oldestValidMs < nowMs && !heldTooLong) {
             keptValid.add(oldestValidMs, elapsedMs);
         }
     }
@@ -79,7 +85,7 @@ final class Pull {
         }
         offered = false;
         recent.oldestFrom(offsetMs - MAX_AGE_MS, elapsedMs)
-                .ifPresent(oldestMs -> keptValid.add(elapsedMs + oldestMs, elapsedMs));
+                .stream().filter(_ -> !heldTooLong).forEach(oldestMs -> keptValid.add(elapsedMs + oldestMs, elapsedMs));
         tenthOffsetMs = recent.reachedByATenth().orElse(offsetMs);
         tenths.add(tenthOffsetMs, elapsedMs);
         tenths.stream()
@@ -98,6 +104,11 @@ final class Pull {
         keptValid.add(elapsedMs + offsetMs, elapsedMs);
         long goalMs = Math.min(goalOffsetMs, wallOffsetMs);
         long nextMs = Math.max(offsetMs, Math.min(goalMs, keptValid.lowest() + MAX_STEP_MS - elapsedMs));
+        if (nextMs >= goalMs || nextMs >= gainedOffsetMs + STEP_EVERY_MS) {
+            gainedOffsetMs = nextMs;
+            gainedAtMs = elapsedMs;
+        }
+        heldTooLong = elapsedMs - gainedAtMs > LONGEST_HOLD_MS;
         if (nextMs == goalMs && nextMs - offsetMs > MAX_AHEAD_MS && tenthOffsetMs <= nextMs + MAX_AHEAD_MS) {
             // The clicks that still wait were less than a tenth, and now count anew.
             clear();
@@ -114,6 +125,8 @@ final class Pull {
         goalOffsetMs = NONE;
         longestWaitMs = LONGEST_WAIT_MS;
         offered = false;
+        gainedOffsetMs = NONE;
+        heldTooLong = false;
         onlyEarlySinceMs = NONE;
     }
 

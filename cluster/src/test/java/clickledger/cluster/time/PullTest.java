@@ -209,6 +209,17 @@ class PullTest {
         assertIsRightAgain();
     }
 
+    /** Unlike a backlog, they never catch up. */
+    @ParameterizedTest
+    @CsvSource({"false, 1430", "false, 1500", "false, 2880", "true, 1500"})
+    void aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood(boolean local, long ageMinutes) {
+        clocks = Clocks.running(3, local);
+        clocks.outage(3 * DAY);
+        clocks.run(
+                HOUR, () -> clocks.box(1).offer(times(50, i -> clocks.trueMs - (i < 5 ? ageMinutes * MINUTE : 0))));
+        assertIsRightAgain();
+    }
+
     @Test
     void pullingGoesOnWhileALagIsLeft() {
         clocks.outage(10 * HOUR);
