@@ -1,5 +1,8 @@
 package clickledger.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThatException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.backup.Backup;
@@ -47,6 +50,27 @@ class RestoreTest {
         assertThat(misfits).as("leader changes spoil some holds").isPositive();
         assertThat(powerCuts).isPositive();
         assertThat(pruned).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"000001.snapshot", "000002.snapshot"})
+    void aReadThatFailsCostsNoSnapshot(String unreadable) throws IOException {
+        Schedule schedule = new Schedule(0);
+        SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
+        BackupFolder folder = new BackupFolder(disk);
+        for (int night = 0; night < 2; night++) {
+            schedule.work(20, DAYS);
+            new Backup(new SimulatedBackupSource(schedule, DAYS), folder, _ -> {}).take(3, false);
+        }
+        disk.makeUnreadable(unreadable);
+
+        assertThatException()
+                .isThrownBy(() -> new Backup(new SimulatedBackupSource(schedule, DAYS), folder, _ -> {}).take(3, false))
+                .withMessageContainingAll(unreadable, "nothing was pruned");
+
+        disk.mendSectors();
+        assertThat(folder.snapshots()).containsExactly("000001", "000002", "000003");
+        assertThat(new BackupAudit(disk).lacking()).isEmpty();
     }
 
     private record Outcome(int misfits, int powerCuts, int pruned) {}

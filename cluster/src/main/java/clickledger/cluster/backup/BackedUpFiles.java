@@ -90,11 +90,19 @@ record BackedUpFiles(Disk disk, ShardId shard) {
     /** Notes a checkpoint's files for the next pruning, durably, so that no crash leaves them for good. */
     void mayBecomeUnneeded(List<FileRef> listed) throws IOException {
         long last = notes().stream().mapToLong(Long::parseLong).max().orElse(0);
-        // Archive files are needed for ever, and parts name no others. So pruning never has to read a part.
-        List<FileRef> passing = listed.stream()
+        SmallFile.write(disk, candidates("/" + (last + 1)), FORMAT, new Candidates(passing(listed)));
+    }
+
+    /** Archive files are needed for ever, and parts name no others. So pruning never has to read a part. */
+    private static List<FileRef> passing(List<FileRef> listed) {
+        return listed.stream()
                 .filter(file -> !file.name().endsWith(FileStore.ARCHIVE_SUFFIX))
                 .toList();
-        SmallFile.write(disk, candidates("/" + (last + 1)), FORMAT, new Candidates(passing));
+    }
+
+    void deleteUnless(Set<FileRef> kept, List<FileRef> listed) {
+        FileStore store = openStore();
+        passing(listed).stream().filter(file -> !kept.contains(file)).forEach(file -> store.delete(nameOf(file)));
     }
 
     /** For when a snapshot is lost, and with it the list of its files. Nothing else lists the folder. */
@@ -114,8 +122,7 @@ record BackedUpFiles(Disk disk, ShardId shard) {
             List<FileRef> noted = SmallFile.readUnlessDamaged(disk, path, FORMAT, Candidates.class)
                     .map(Candidates::files)
                     .orElse(List.of());
-            FileStore store = openStore();
-            noted.stream().filter(file -> !kept.contains(file)).forEach(file -> store.delete(nameOf(file)));
+            deleteUnless(kept, noted);
             disk.delete(path);
         }
     }

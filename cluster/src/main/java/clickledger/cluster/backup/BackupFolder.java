@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.machine.UnreadableException;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.machine.Disk;
@@ -37,6 +38,7 @@ public record BackupFolder(Disk disk) {
     private static final int FORMAT = 2;
     private static final String SUFFIX = ".snapshot";
     private static final String ASKED_SUFFIX = ".asked";
+    private static final String DROPPED_SUFFIX = ".dropped";
     private static final String LOCK = "lock";
     private static final Pattern SHARD_FOLDER = Pattern.compile("(click|ledger|control)-\\d+");
     /** The root of a new disk has {@code lost+found}. */
@@ -96,23 +98,43 @@ public record BackupFolder(Disk disk) {
         return snapshots.getLast();
     }
 
+    /** Wrong bytes give a {@link DamagedFileException}, and a read that fails, which may pass, an {@link IOException}. */
     public Snapshot read(String name) throws IOException {
-        Snapshot stored = SmallFile.read(disk, name + SUFFIX, FORMAT, Snapshot.class)
+        Snapshot stored = read(name + SUFFIX, Snapshot.class)
                 .map(Migration::snapshot)
                 .orElseThrow(() -> new ConfigException(describe() + " has no snapshot " + name));
-        return stored.askedAtMs() != 0
-                ? stored
-                : SmallFile.readUnlessDamaged(disk, name + ASKED_SUFFIX, FORMAT, Asked.class)
-                        .map(asked -> stored.askedAt(asked.atMs()))
-                        .orElse(stored);
+        try {
+            return stored.askedAtMs() != 0
+                    ? stored
+                    : read(name + ASKED_SUFFIX, Asked.class)
+                            .map(asked -> stored.askedAt(asked.atMs()))
+                            .orElse(stored);
+        } catch (DamagedFileException _) {
+            return stored;
+        }
     }
 
-    /** The name of the newest that isn't damaged. */
+    private <T> Optional<T> read(String file, Class<T> type) throws IOException {
+        byte[] content = disk.read(file).orElse(null);
+        return content == null
+                ? Optional.empty()
+                : Optional.of(Durable.decode(disk.describe(file), content, FORMAT, type));
+    }
+
+    /** The name of the newest that can be read and isn't damaged. It is empty only if all are known to be damaged. */
     Optional<String> newestSound() throws IOException {
+        UnreadableException failure = null;
         for (String name : snapshots().reversed()) {
-            if (readUnlessDamaged(name).isPresent()) {
-                return Optional.of(name);
+            try {
+                if (readUnlessDamaged(name).isPresent()) {
+                    return Optional.of(name);
+                }
+            } catch (UnreadableException e) {
+                failure = e;
             }
+        }
+        if (failure != null) {
+            throw failure;
         }
         return Optional.empty();
     }
@@ -161,8 +183,24 @@ public record BackupFolder(Disk disk) {
     }
 
     /**
+     * Prunes before a backup, which a full disk would never let get to its end. A snapshot that can't be read now waits until
+     * there is a new one.
+     */
+    void makeRoom(int keep) throws IOException {
+        try {
+            for (String name : snapshots()) {
+                read(name);
+            }
+        } catch (DamagedFileException | UnreadableException _) {
+            return;
+        }
+        prune(keep, _ -> {});
+    }
+
+    /**
      * Deletes the snapshots that {@link Pruning} doesn't keep, and then the files that none of the others needs. It holds one
-     * snapshot at a time. A damaged one can't be restored, so it goes too, and isn't counted.
+     * snapshot at a time. A damaged one can't be restored, so it goes too, and isn't counted. It deletes nothing unless it can read them all,
+     * and the newest is sound.
      */
     void prune(int keep, Consumer<String> progress) throws IOException {
         List<String> newestFirst = snapshots().reversed();
@@ -171,23 +209,19 @@ public record BackupFolder(Disk disk) {
         List<String> dropped = new ArrayList<>();
         List<String> damaged = new ArrayList<>();
         for (String name : newestFirst) {
-            Snapshot snapshot = readUnlessDamaged(name).orElse(null);
+            Snapshot snapshot = readToPrune(name, later.isEmpty()).orElse(null);
             if (snapshot == null) {
                 damaged.add(name);
                 dropped.addFirst(name);
                 continue;
             }
             later.addFirst(new Pruning.Taken(snapshot.stampMs(), snapshot.leaptMs(), snapshot.completeThroughMs()));
-            boolean stays = Pruning.keeps(later, 0, keep);
-            for (ShardId shard : snapshot.spec().allShards()) {
-                if (stays) {
+            if (Pruning.keeps(later, 0, keep)) {
+                for (ShardId shard : snapshot.spec().allShards()) {
                     kept.computeIfAbsent(shard, _ -> new HashSet<>())
                             .addAll(snapshot.of(shard).files());
-                } else {
-                    files(shard).mayBecomeUnneeded(snapshot.of(shard).files());
                 }
-            }
-            if (!stays) {
+            } else {
                 dropped.addFirst(name);
             }
         }
@@ -199,9 +233,13 @@ public record BackupFolder(Disk disk) {
         }
         // Oldest first, or a crash could leave one that seems to be the last before a leap.
         for (String name : dropped) {
-            disk.delete(name + SUFFIX);
+            // It lists what to delete, also after a crash, and renaming it takes no room.
+            disk.rename(name + SUFFIX, name + DROPPED_SUFFIX);
         }
         for (String file : disk.list("")) {
+            if (file.matches("\\d{6,}\\" + DROPPED_SUFFIX) && !kept.isEmpty()) {
+                deleteDropped(file, kept);
+            }
             if (file.matches("\\d{6,}\\" + ASKED_SUFFIX) && !disk.exists(file.replace(ASKED_SUFFIX, SUFFIX))) {
                 disk.delete(file);
             }
@@ -209,6 +247,23 @@ public record BackupFolder(Disk disk) {
         for (Map.Entry<ShardId, Set<FileRef>> shard : kept.entrySet()) {
             files(shard.getKey()).prune(shard.getValue());
         }
+    }
+
+    private Optional<Snapshot> readToPrune(String name, boolean isNewest) throws IOException {
+        try {
+            return isNewest ? Optional.of(read(name)) : readUnlessDamaged(name);
+        } catch (UnreadableException e) {
+            throw new IOException(
+                    "nothing was pruned, because " + e.getMessage() + ". If that lasts, put an empty file in its place", e);
+        }
+    }
+
+    private void deleteDropped(String file, Map<ShardId, Set<FileRef>> kept) throws IOException {
+        SmallFile.readUnlessDamaged(disk, file, FORMAT, Snapshot.class)
+                .map(Migration::snapshot)
+                .ifPresent(snapshot -> kept.forEach((shard, needed) ->
+                        files(shard).deleteUnless(needed, snapshot.of(shard).files())));
+        disk.delete(file);
     }
 
     /** An interrupted first backup has left files, and the next goes on from them. */

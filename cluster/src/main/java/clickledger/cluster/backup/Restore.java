@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.machine.UnreadableException;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
@@ -75,7 +76,7 @@ public record Restore(BackupFolder folder, String name, Snapshot snapshot) {
         Set<String> revoked;
         try {
             revoked = Set.copyOf(tokenNames(folder.read(folder.newestSound().orElse(name)), true));
-        } catch (DamagedFileException _) {
+        } catch (DamagedFileException | UnreadableException _) {
             // That may be why an older snapshot was chosen.
             return List.of();
         }
