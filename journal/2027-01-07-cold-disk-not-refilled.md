@@ -35,7 +35,7 @@ after 1,000 lost files, and leaves the rest to the census.
 - With a dead cold disk, a start now copied the whole archive onto the data disk, to its last byte. Only the census had looked for room. The start, a copy and the scrubber now all leave a link
   in place if its copy would come near `disk.reserve` (`aNodeWithoutRoomForItsColdFiles…`).
 - The probe looked at parts, which never move, so it missed any cold disk but the oldest. A part's first file now stands for it (`oldFilesThatGoWhileANodeRuns…`).
-  A statement that has moved before any checkpoint names it is still not looked at until one does. The log can make it again, and a read of it has that done.
+  It also missed a statement that had moved before any checkpoint named it. Such a file now waits for a checkpoint, which the mover asks for (`ColdMoverTest.aStatementMovesOnlyOnce…`).
 - The changed tests no longer bounded what a start reads. `aStartThatRepairsARecentFileLooksAtOnlyEightOldDays` does.
 
 **Cost.** A start reads 8 more days' manifests. After each start of a replica with over 64 days, `status` is not healthy for one `stat` of each

@@ -8,9 +8,8 @@
 
 **Fix.** It goes by the shards that have a folder of files on the data disk.
 
-**Left as it is.** A ledger's old files, about a seventeenth of the cold bytes, still move only once the replica serves, as the manual says. Their age is in the checkpoint, which is
-stored last.
+A ledger's files show no age by themselves, and its checkpoint is stored last. So while it doesn't serve, the mover asks the shard's leader which files are old, and moves those that have arrived with the same checksum.
 
 **Cost.** None.
 
-**Test.** `ColdMoverTest.aReplicaThatIsStillBeingCopiedShedsItsOldFiles`.
+**Test.** `ColdMoverTest.aReplicaThatIsStillBeingCopiedShedsItsOldFiles` and `aLedgerThatIsStillBeingCopied…`.

@@ -1,5 +1,10 @@
 package clickledger.server.admin.retention;
 
+import clickledger.cluster.host.StoredCheckpoint;
+import clickledger.core.replica.Futures;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.core.replica.Request;
+import java.util.concurrent.CompletableFuture;
 import clickledger.cluster.host.ColdProgress;
 import clickledger.cluster.host.ColdProgress.Position;
 import clickledger.cluster.machine.LocalDisk;
@@ -39,6 +44,7 @@ final class ColdMover {
     private static final Pattern OF_A_PERIOD = Pattern.compile(".*-(\\d{4}-\\d\\d-\\d\\d)(\\.part|-\\w+\\.parquet)");
 
     private final ReplicaHost host;
+    private final Leaders leaders;
     private final Path dataDir;
     private final Path coldDir;
     private final ColdLabel label;
@@ -55,9 +61,14 @@ final class ColdMover {
 
     private boolean metAbsentFile;
 
-    ColdMover(ReplicaHost host, Path dataDir, Path coldDir, ColdLabel label, int firstPeriod) {
+    interface Leaders {
+        CompletableFuture<?> ask(ShardId shard, Request<?> request);
+    }
+
+    ColdMover(ReplicaHost host, Leaders leaders, Path dataDir, Path coldDir, ColdLabel label, int firstPeriod) {
         this.label = label;
         this.host = host;
+        this.leaders = leaders;
         this.dataDir = dataDir.toAbsolutePath().normalize();
         this.coldDir = coldDir.toAbsolutePath().normalize();
         this.firstPeriod = firstPeriod;
@@ -156,17 +167,59 @@ final class ColdMover {
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         ShardId shard = progress.shard();
         positionOf(progress);
+        ListSealedFiles list = new ListSealedFiles(throughPeriod);
+        List<FileRef> old;
+        try {
+            old = filesIn(host.handle(shard, list));
+        } catch (ExecutionException _) {
+            return moveArrivals(progress, list);
+        }
         Set<FileRef> seen = seenLedgerFiles.computeIfAbsent(shard, _ -> new HashSet<>());
         for (String name : progress.arrivals()) {
             seen.removeIf(file -> file.name().equals(name));
             progress.settle(name);
         }
-        Object found = host.handle(shard, new ListSealedFiles(throughPeriod)).get(TIMEOUT_MS, TimeUnit.MILLISECONDS);
-        List<FileRef> old = ((ListSealedFiles.Found) found).files();
-        int moved =
-                move(shard, old.stream().filter(file -> !seen.contains(file)).toList());
-        seenLedgerFiles.put(shard, new HashSet<>(old));
+        seen.retainAll(new HashSet<>(old));
+        List<FileRef> due = checkpointed(
+                shard, old.stream().filter(file -> !seen.contains(file)).toList());
+        int moved = move(shard, due);
+        seen.addAll(due);
         return moved;
+    }
+
+    /** A replica that is being copied can't tell which of its files are old, but its leader can. */
+    private int moveArrivals(ColdProgress progress, ListSealedFiles list)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        Set<String> arrived = new HashSet<>(progress.arrivals());
+        if (arrived.isEmpty()) {
+            return 0;
+        }
+        List<FileRef> due = new ArrayList<>();
+        for (FileRef file : filesIn(leaders.ask(progress.shard(), list))) {
+            if (arrived.contains(file.name()) && progress.arrival(file.name()).equals(Optional.of(file))) {
+                due.add(file);
+            }
+        }
+        return move(progress.shard(), due);
+    }
+
+    /** Only a file that a checkpoint names is missed if its disk goes. An idle ledger takes none unless it is asked. */
+    private List<FileRef> checkpointed(ShardId shard, List<FileRef> files) throws IOException {
+        if (files.isEmpty()) {
+            return files;
+        }
+        Set<FileRef> named = new HashSet<>(StoredCheckpoint.read(new LocalDisk(dataDir), shard)
+                .map(StoredCheckpoint::files)
+                .orElse(List.of()));
+        if (!named.containsAll(files)) {
+            Futures.mayBeRefused(leaders.ask(shard, new SaveCheckpoint()));
+        }
+        return files.stream().filter(named::contains).toList();
+    }
+
+    private static List<FileRef> filesIn(CompletableFuture<?> answer)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        return ((ListSealedFiles.Found) answer.get(TIMEOUT_MS, TimeUnit.MILLISECONDS)).files();
     }
 
     private Position positionOf(ColdProgress progress) throws IOException {

@@ -1,5 +1,9 @@
 package clickledger.server.admin.retention;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import clickledger.cluster.host.StoredCheckpoint;
+import clickledger.core.replica.SaveCheckpoint;
+import clickledger.raft.Base;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -51,6 +55,8 @@ class ColdMoverTest {
     private final Set<String> lookedAt = new TreeSet<>();
     private final List<String> damaged = new ArrayList<>();
     private final List<FileRef> statements = new ArrayList<>();
+
+    private boolean serves = true;
 
     @TempDir
     Path data;
@@ -122,12 +128,12 @@ class ColdMoverTest {
     @Test
     void aLedgersFileIsLookedAtOnceAndAgainAfterARepair() throws Exception {
         ColdMover mover = started();
-        statements.add(write(LEDGER, "statement-0"));
-        statements.add(write(LEDGER, "statement-1"));
+        addStatement("statement-0");
+        addStatement("statement-1");
         assertThat(mover.move(LEDGER, 1)).isEqualTo(2);
         lookedAt.clear();
 
-        statements.add(write(LEDGER, "statement-2"));
+        addStatement("statement-2");
         arrive(LEDGER, write(LEDGER, "statement-0"));
 
         assertThat(mover.move(LEDGER, 2)).isEqualTo(2);
@@ -138,7 +144,7 @@ class ColdMoverTest {
     void filesThatAreColdAlreadyMoveToANewColdFolderOnce() throws Exception {
         writeDay(1);
         writeDay(2);
-        statements.add(write(LEDGER, "statement-0"));
+        addStatement("statement-0");
         started().move(CLICKS, 2);
         started().move(LEDGER, 2);
 
@@ -193,7 +199,7 @@ class ColdMoverTest {
         started();
         arrive(CLICKS, write(CLICKS, attempts(0)));
         writeDay(1);
-        statements.add(write(LEDGER, "statement-0"));
+        addStatement("statement-0");
 
         ColdMover mover = started();
         assertThatIOException().isThrownBy(() -> mover.move(LEDGER, 1));
@@ -243,6 +249,41 @@ class ColdMoverTest {
         assertThat(host.file(CLICKS, attempts(0))).isSymbolicLink();
     }
 
+    @Test
+    void aLedgerThatIsStillBeingCopiedShedsItsOldFiles() throws Exception {
+        serves = false;
+        ColdMover mover = started();
+        mover.move(LEDGER, 0);
+        statements.add(write(LEDGER, "statement-0"));
+        arrive(LEDGER, statements.getFirst());
+        arrive(LEDGER, write(LEDGER, "statement-1"));
+
+        assertThat(mover.move(LEDGER, 0)).isOne();
+        assertThat(host.file(LEDGER, "statement-0")).isSymbolicLink();
+    }
+
+    @Test
+    void aStatementMovesOnlyOnceACheckpointNamesItAndOneIsAskedFor() throws Exception {
+        statements.add(write(LEDGER, "statement-0"));
+        ColdMover mover = started();
+
+        assertThat(mover.move(LEDGER, 0)).isZero();
+        assertThat(mover.move(LEDGER, 0)).isOne();
+    }
+
+    private void addStatement(String name) {
+        statements.add(write(LEDGER, name));
+        askLeader(LEDGER, new SaveCheckpoint()).join();
+    }
+
+    private CompletableFuture<?> askLeader(ShardId shard, Request<?> request) {
+        if (request instanceof SaveCheckpoint) {
+            StoredCheckpoint checkpoint = new StoredCheckpoint(Base.EMPTY, new byte[0], List.copyOf(statements));
+            assertThatNoException().isThrownBy(() -> StoredCheckpoint.write(new LocalDisk(data), shard, checkpoint));
+        }
+        return CompletableFuture.completedFuture(new ListSealedFiles.Found(List.copyOf(statements)));
+    }
+
     private void unmount() throws IOException {
         Files.move(data.resolve("cold"), data.resolve("unmounted"));
         Files.createDirectory(data.resolve("cold"));
@@ -259,7 +300,7 @@ class ColdMoverTest {
 
     private ColdMover startedWith(String coldDir) throws IOException {
         NodeConfig config = config(coldDir);
-        return new ColdMover(host, data, config.coldDir(), ColdLabel.open(config), 0);
+        return new ColdMover(host, this::askLeader, data, config.coldDir(), ColdLabel.open(config), 0);
     }
 
     private NodeConfig config(String coldDir) {
@@ -301,7 +342,7 @@ class ColdMoverTest {
     private final class Host implements ReplicaHost {
         @Override
         public CompletableFuture<?> handle(ShardId shard, Request<?> request) {
-            return CompletableFuture.completedFuture(new ListSealedFiles.Found(List.copyOf(statements)));
+            return serves ? askLeader(shard, request) : CompletableFuture.failedFuture(new IOException("catching up"));
         }
 
         @Override
