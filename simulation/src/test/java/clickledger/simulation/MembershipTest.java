@@ -150,6 +150,29 @@ class MembershipTest {
         assertThat(leaderLacksRoom()).as("with no disk at the reserve").isFalse();
     }
 
+    @Test
+    void aHungDiskHoldsUpAnotherNodesDrainNoMoreThanADeadNodeWould() {
+        found(3);
+        Node hung = world.node(leader().id() == 1 ? 2 : 1);
+        enlist().start();
+        await(() -> world.groups().stream().allMatch(Group::isPlaced));
+        hung.stallDisk(10 * Inspector.PATIENCE_MS);
+        for (int second = 0; second < 15; second++) {
+            add();
+            scheduler.runFor(1000);
+        }
+        int drained = world.group(SHARD).members().stream()
+                .map(member -> member.node().id())
+                .filter(id -> id != hung.id())
+                .findFirst()
+                .orElseThrow();
+        assertThat(world.group(SHARD).members()).anyMatch(member -> member.node().equals(hung));
+
+        inspector.ask(ShardId.CONTROL, new RosterChange.Assign(drained, Roster.Duty.DRAINED));
+
+        await(() -> world.node(drained).reports().stream().noneMatch(report -> report.shard().equals(SHARD)));
+    }
+
     private void found(int nodes) {
         world = Product.worldOfLists(scheduler, nodes, (context, checkpoint) -> {
             if (context.shard().equals(SHARD)) {

@@ -1,0 +1,15 @@
+# One hung disk blocked another node's drain
+
+**Found by** the independent check of the fixes, made by a model, as a suspicion. The simulation confirmed it.
+
+**How it showed.** With a third node's disk hung, a drained node never lost its replica, though its successor served.
+
+**Cause.** No live copy goes before those that stay serve, since a newcomer votes before it has its files. A dead voter is not waited for, but one with a hung disk still answers.
+
+**Fix.** A voter that has served, and now stores nothing, counts as down. The change still needs a majority that stores entries.
+
+**What lost.** Excusing any voter that stores nothing. A newcomer stops storing too when its backlog is full, in the middle of its copy.
+
+**What remains.** A leader that has restarted since the disk hung never heard that voter serve, and waits. Stop the hung node. A replica that is to move onto the hung node waits, as it would for a dead one.
+
+**Test.** `MembershipTest.aHungDiskHoldsUpAnotherNodesDrain…` in the simulation.
