@@ -16,6 +16,9 @@ would tell senders that disks are full when they are not.
 **The manual** said in four places that one node at the reserve stops clicks. It doesn't, and shouldn't: one small disk of three would then stop the cluster,
 where its loss would not. Those pages now say what happens.
 
+The promise "at `disk.reserve` clicks are refused, and periods are still sealed" was weighed again, and keeps its condition. No release ever refused for one node. Doing so would break the promise that service goes on without any minority,
+and an operator would end the outage by stopping that node, which leaves the same two replicas as before. What the reserve is for still holds: a majority always keeps room to seal. The cost is that the one node may fill its disk, and `status` says so first.
+
 **Cost.** With one node at the reserve, clicks get 429 while another is restarted. Before, they ate the reserve.
 
 **Test.** `MembershipTest.writesStopAtTheReserveOfADiskThatEveryCommitNeeds` in the simulation.

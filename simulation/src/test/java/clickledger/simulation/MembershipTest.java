@@ -166,11 +166,13 @@ class MembershipTest {
                 .filter(id -> id != hung.id())
                 .findFirst()
                 .orElseThrow();
-        assertThat(world.group(SHARD).members()).anyMatch(member -> member.node().equals(hung));
+        assertThat(world.group(SHARD).members())
+                .anyMatch(member -> member.node().equals(hung));
 
         inspector.ask(ShardId.CONTROL, new RosterChange.Assign(drained, Roster.Duty.DRAINED));
 
-        await(() -> world.node(drained).reports().stream().noneMatch(report -> report.shard().equals(SHARD)));
+        await(() -> world.node(drained).reports().stream()
+                .noneMatch(report -> report.shard().equals(SHARD)));
     }
 
     private void found(int nodes) {

@@ -1,6 +1,5 @@
 package clickledger.time;
 
-import java.nio.file.Files;
 import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import clickledger.support.EmbeddedCluster;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

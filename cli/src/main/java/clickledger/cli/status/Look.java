@@ -8,6 +8,16 @@ import tools.jackson.databind.JsonNode;
 
 /** One look at the cluster: its health, if a node answered, and the first thing that is wrong. */
 public record Look(@Nullable JsonNode health, @Nullable String problem) {
+    /** A late seal may wait for the very release that is being installed, so it must not hold up the next node's turn. */
+    Look withoutLateSealAmidUpgrade() {
+        boolean excused = health != null
+                && problem != null
+                && problem.startsWith("not sealing")
+                && problem.contains("past its cut")
+                && health.at("/upgrade/state").stringValue("").equals("rolling");
+        return excused ? new Look(health, null) : this;
+    }
+
     public static Look at(ClickLedgerClient client) {
         try {
             JsonNode health = client.get("/v1/health");
@@ -23,7 +33,7 @@ public record Look(@Nullable JsonNode health, @Nullable String problem) {
             if (e.status() / 100 == 4) {
                 throw e;
             }
-            return new Look(null, "no node answers: " + e.getMessage());
+            return new Look(null, (e.status() == 0 ? "no node answers: " : "no node can tell: ") + e.getMessage());
         }
     }
 }

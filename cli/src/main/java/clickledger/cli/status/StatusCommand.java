@@ -50,7 +50,7 @@ public final class StatusCommand implements Callable<Integer> {
         try (ClickLedgerClient client =
                 cluster.client().readTimeout(READ_TIMEOUT).open()) {
             for (String awaited = ""; ; Thread.sleep(watch ? WATCH_INTERVAL : WAIT_INTERVAL)) {
-                Look look = Look.at(client);
+                Look look = wait == null ? Look.at(client) : Look.at(client).withoutLateSealAmidUpgrade();
                 boolean last =
                         wait == null ? !watch : look.problem() == null || System.nanoTime() - startNs >= wait.toNanos();
                 if (look.health() != null && (watch || last)) {

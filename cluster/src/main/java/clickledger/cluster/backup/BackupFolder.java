@@ -1,11 +1,11 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.machine.UnreadableException;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.FolderLock;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.SmallFile;
+import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
@@ -254,7 +254,8 @@ public record BackupFolder(Disk disk) {
             return isNewest ? Optional.of(read(name)) : readUnlessDamaged(name);
         } catch (UnreadableException e) {
             throw new IOException(
-                    "nothing was pruned, because " + e.getMessage() + ". If that lasts, put an empty file in its place", e);
+                    "nothing was pruned, because " + e.getMessage() + ". If that lasts, put an empty file in its place",
+                    e);
         }
     }
 

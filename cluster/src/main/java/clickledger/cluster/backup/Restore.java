@@ -1,6 +1,5 @@
 package clickledger.cluster.backup;
 
-import clickledger.cluster.machine.UnreadableException;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
@@ -9,6 +8,7 @@ import clickledger.cluster.host.Seeding;
 import clickledger.cluster.identity.DataFolder;
 import clickledger.cluster.identity.FirstDisks;
 import clickledger.cluster.machine.Disk;
+import clickledger.cluster.machine.UnreadableException;
 import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.backup.Snapshot;

@@ -1,7 +1,5 @@
 package clickledger.cluster.group;
 
-import java.util.HashSet;
-import java.util.Set;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
@@ -12,8 +10,10 @@ import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
 import clickledger.raft.Voters;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -166,7 +166,8 @@ public final class Membership {
         Voters voters = member.log().voters();
         boolean whole = voters.current().stream()
                 .filter(voter -> wanted.contains(voter.node()) && mayAnswer(voter))
-                .allMatch(voter -> serves.test(voter.node()) || (veterans.contains(voter) && !leadership.stores(voter)));
+                .allMatch(
+                        voter -> serves.test(voter.node()) || (veterans.contains(voter) && !leadership.stores(voter)));
         if (!whole && voters.current().stream().allMatch(voter -> wanted.contains(voter.node()) || mayAnswer(voter))) {
             return;
         }

@@ -68,7 +68,8 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                         () -> roster.current().seats().size(),
                         () -> roster.current().quorum(),
                         saved -> {
-                            NodeClock.Saved readable = saved.readableBy(roster.current().formatVersion());
+                            NodeClock.Saved readable =
+                                    saved.readableBy(roster.current().formatVersion());
                             file.save(readable);
                             spare.save(readable);
                         }),

@@ -84,8 +84,9 @@ final class Pull {
             return;
         }
         offered = false;
-        recent.oldestFrom(offsetMs - MAX_AGE_MS, elapsedMs)
-                .stream().filter(_ -> !heldTooLong).forEach(oldestMs -> keptValid.add(elapsedMs + oldestMs, elapsedMs));
+        recent.oldestFrom(offsetMs - MAX_AGE_MS, elapsedMs).stream()
+                .filter(_ -> !heldTooLong)
+                .forEach(oldestMs -> keptValid.add(elapsedMs + oldestMs, elapsedMs));
         tenthOffsetMs = recent.reachedByATenth().orElse(offsetMs);
         tenths.add(tenthOffsetMs, elapsedMs);
         tenths.stream()

@@ -215,8 +215,7 @@ class PullTest {
     void aSteadyShareOfOldClicksDoesNotHoldTheTimeBackForGood(boolean local, long ageMinutes) {
         clocks = Clocks.running(3, local);
         clocks.outage(3 * DAY);
-        clocks.run(
-                HOUR, () -> clocks.box(1).offer(times(50, i -> clocks.trueMs - (i < 5 ? ageMinutes * MINUTE : 0))));
+        clocks.run(HOUR, () -> clocks.box(1).offer(times(50, i -> clocks.trueMs - (i < 5 ? ageMinutes * MINUTE : 0))));
         assertIsRightAgain();
     }
 

@@ -4,11 +4,13 @@ import clickledger.cluster.machine.Disk;
 import clickledger.core.replica.Done;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the newest {@link SeenTokens} on the disk, with one write at a time and one waiting. For the cache's worker alone. */
+/** Keeps the newest {@link SeenTokens} and {@link SeenOperators} on the disk, with one write at a time and one waiting. For the cache's worker alone. */
 final class SeenTokensFile {
     private static final Logger LOG = LoggerFactory.getLogger(SeenTokensFile.class);
 
@@ -18,8 +20,10 @@ final class SeenTokensFile {
     private boolean waiting;
     private SeenTokens wanted;
     private volatile SeenTokens stored;
+    private SeenOperators operators;
 
-    SeenTokensFile(Disk folder, TokenCache.Worker worker, SeenTokens stored) {
+    SeenTokensFile(Disk folder, TokenCache.Worker worker, SeenTokens stored, SeenOperators operators) {
+        this.operators = operators;
         this.folder = folder;
         this.worker = worker;
         this.stored = stored;
@@ -27,14 +31,24 @@ final class SeenTokensFile {
     }
 
     /** After a write that failed, the next call tries again. */
-    void keep(SeenTokens now) {
+    void keep(SeenTokens now, SortedMap<String, String> operatorsNow) {
         wanted = now;
-        if (!waiting && !now.equals(stored)) {
+        boolean newOperators = !operatorsNow.isEmpty() && operators.version() != now.version();
+        if (newOperators) {
+            operators = new SeenOperators(now.version(), new TreeMap<>(operatorsNow));
+        }
+        if (!waiting && (newOperators || !now.equals(stored))) {
             waiting = true;
             saved = saved.exceptionally(_ -> Done.DONE).thenCompose(_ -> {
                 waiting = false;
                 SeenTokens next = wanted;
-                return worker.blocking(() -> write(next));
+                SeenOperators nextOperators = operators;
+                return worker.blocking(() -> {
+                    write(next);
+                    if (!nextOperators.equals(SeenOperators.NONE)) {
+                        write(nextOperators);
+                    }
+                });
             });
         }
     }
@@ -42,6 +56,14 @@ final class SeenTokensFile {
     /** Completes once a restart would undo nothing that was given to {@link #keep}. */
     CompletableFuture<Done> saved() {
         return saved;
+    }
+
+    private void write(SeenOperators next) {
+        try {
+            next.write(folder);
+        } catch (IOException e) {
+            LOG.warn("cannot save the operators' tokens, so after a restart they will need a quorum: {}", e.toString());
+        }
     }
 
     private void write(SeenTokens next) {

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -71,6 +73,10 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     private final SeenTokensFile file;
     private final long versionAtStart;
+    private final SeenOperators operatorsAtStart;
+
+    /** Their names by the hashes of their tokens. Used by the worker alone. */
+    private final SortedMap<String, String> operators = new TreeMap<>();
 
     /**
      * What it takes from the node's configuration.
@@ -114,7 +120,8 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         Optional<SeenTokens> saved = SeenTokens.read(config.folder());
         neverSeen = saved.isEmpty();
         SeenTokens seen = saved.orElse(SeenTokens.UNKNOWN);
-        file = new SeenTokensFile(config.folder(), worker, seen);
+        operatorsAtStart = SeenOperators.read(config.folder(), seen);
+        file = new SeenTokensFile(config.folder(), worker, seen, operatorsAtStart);
         versionAtStart = seen.version();
         admin = seen.admin();
     }
@@ -196,8 +203,13 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     /** A founder has no file yet, and must say why there is no quorum. A node that lost the file looks the same. */
     @Override
     public @Nullable Caller identifyToDiagnose(String token) {
+        byte[] hash = Secrets.sha256(token);
+        String operator = operatorsAtStart.namesBySha256().get(HexFormat.of().formatHex(hash));
+        if (!loaded && operator != null && !revokedNames.containsKey(ByteBuffer.wrap(hash))) {
+            return new Caller(operator, Role.OPERATOR, null);
+        }
         boolean inDoubt = neverSeen && admin == Admin.UNKNOWN && !config.adminRevoked();
-        return inDoubt && adminHash.equals(ByteBuffer.wrap(Secrets.sha256(token))) ? ADMIN_CALLER : lookUp(token);
+        return inDoubt && adminHash.equals(ByteBuffer.wrap(hash)) ? ADMIN_CALLER : lookUp(token);
     }
 
     @Override
@@ -265,16 +277,20 @@ public final class TokenCache implements Authenticator, AutoCloseable {
             ByteBuffer hash = ByteBuffer.wrap(HexFormat.of().parseHex(token.sha256()));
             if (token.revoked() == null) {
                 callers.put(hash, new Caller(token.name(), token.role(), token.advertiserId()));
+                if (token.role() == Role.OPERATOR) {
+                    operators.put(token.sha256(), token.name());
+                }
             } else {
                 revokedNames.put(hash, token.name());
                 callers.remove(hash);
+                operators.remove(token.sha256());
             }
         }
         version = Math.max(version, changes.version());
         if (loaded || (!changes.more() && (fromLeader || version >= versionAtStart))) {
             admin = revokedNames.containsKey(adminHash) ? Admin.REVOKED : Admin.VALID;
             loaded = true;
-            file.keep(new SeenTokens(version, admin));
+            file.keep(new SeenTokens(version, admin), operators);
         }
     }
 }

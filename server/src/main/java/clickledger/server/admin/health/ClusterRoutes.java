@@ -2,7 +2,6 @@ package clickledger.server.admin.health;
 
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
-import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as a whole: its status, this node's readiness, and the manual clock. */
@@ -31,6 +31,7 @@ public final class ClusterRoutes {
     private final NodeServices node;
     private final SealCache seals;
     private final TokenCache tokens;
+    private final long startedNanos = System.nanoTime();
 
     /**
      * The cluster as one node sees it. What needs a shard that doesn't answer is null.
@@ -150,18 +151,11 @@ public final class ClusterRoutes {
                 status.waitingFor());
     }
 
-    /** Asks only after this node's own shards, so that one shard's trouble doesn't unlist a large cluster's nodes. */
     private Readiness readiness() {
-        List<NodeView> nodes = node.nodes().get();
-        NodeView own = nodes.stream()
-                .filter(view -> view.member().id() == node.self() && view.state() == Peers.State.READY)
-                .findAny()
-                .orElseThrow(() -> Problem.unavailable("this node is catching up"));
-        for (ReplicaReport replica : own.replicas()) {
-            if (ShardView.of(replica.shard(), nodes).leader() == null) {
-                throw Problem.unavailable(replica.shard() + " has no leader in reach");
-            }
-        }
+        long runningMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos);
+        Ready.obstacle(node.nodes().get(), node.self(), runningMs).ifPresent(obstacle -> {
+            throw Problem.unavailable(obstacle);
+        });
         if (!tokens.isLoaded()) {
             throw Problem.unavailable("this node has not got the tokens from the control shard yet");
         }

@@ -49,7 +49,13 @@ public final class Retention implements AutoCloseable {
         this.shards = shards;
         spec = config.spec();
         hotMs = config.settings().get(Setting.RETENTION_HOT).toMillis();
-        mover = new ColdMover(host, (shard, request) -> shards.callLeader(shard, request, TIMEOUT_MS), config.dataDir(), config.coldDir(), label, spec.firstPeriod());
+        mover = new ColdMover(
+                host,
+                (shard, request) -> shards.callLeader(shard, request, TIMEOUT_MS),
+                config.dataDir(),
+                config.coldDir(),
+                label,
+                spec.firstPeriod());
         throughPeriod = spec.firstPeriod() - 1;
     }
 

@@ -129,6 +129,26 @@ class TokenCacheTest {
         assertThat(cache.identify(SECRET)).isNotNull();
     }
 
+    @Test
+    void anOperatorCanAskWhyAfterARestartWithNoLeaderUntilTheTokenIsRevoked() throws IOException {
+        String secret = Secrets.create();
+        String sha256 = HexFormat.of().formatHex(Secrets.sha256(secret));
+        Token operator = new Token("on-call", Role.OPERATOR, null, sha256, ACT, null);
+        leaderHas(token(null), operator);
+        cache.refresh().join();
+        restartInAMinority();
+
+        assertThat(cache.identifyToDiagnose(secret).name()).isEqualTo("on-call");
+        assertCannotTell(secret);
+        assertThatThrownBy(() -> cache.identifyToDiagnose(SECRET)).isInstanceOf(Problem.class);
+
+        leaderHas(token(null), operator, new Token("on-call", Role.OPERATOR, null, sha256, ACT, ACT));
+        cache.refresh().join();
+        restartInAMinority();
+
+        assertThatThrownBy(() -> cache.identifyToDiagnose(secret)).isInstanceOf(Problem.class);
+    }
+
     private void leaderHas(Token... changes) {
         shards.on(ReadChanges.class, (_, _) -> new Changes(List.of(changes), changes.length, false));
     }

@@ -1,11 +1,8 @@
 package clickledger.server.admin.retention;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import clickledger.cluster.host.StoredCheckpoint;
-import clickledger.core.replica.SaveCheckpoint;
-import clickledger.raft.Base;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
@@ -13,6 +10,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.cluster.host.ColdProgress;
+import clickledger.cluster.host.StoredCheckpoint;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.net.ReplicaHost;
 import clickledger.cluster.net.ReplicaReport;
@@ -22,7 +20,9 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.Base;
 import clickledger.storage.disk.DiskFileStore;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,0 +1,48 @@
+package clickledger.server.admin.health;
+
+import clickledger.cluster.net.Peers.NodeView;
+import clickledger.cluster.net.Peers.State;
+import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.replica.ShardId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Whether a load balancer should send this node requests. A shard that has no leader anywhere is no reason against it, or that
+ * one shard would take all its nodes from the others.
+ */
+final class Ready {
+    /** For so long a node that starts expects all its shards to find a leader. */
+    private static final long START_MS = 60_000;
+
+    private Ready() {}
+
+    static Optional<String> obstacle(List<NodeView> nodes, int self, long runningMs) {
+        NodeView own = nodes.stream()
+                .filter(view -> view.member().id() == self)
+                .findAny()
+                .orElse(null);
+        if (own == null) {
+            return Optional.of("this node is catching up");
+        }
+        List<ShardId> leaderless = own.replicas().stream()
+                .map(ReplicaReport::shard)
+                .filter(shard -> ShardView.of(shard, nodes).leader() == null)
+                .toList();
+        boolean awaitsOnlyLeaders = runningMs >= START_MS
+                && !leaderless.isEmpty()
+                && own.replicas().stream()
+                        .allMatch(replica -> replica.serving() || leaderless.contains(replica.shard()));
+        if (own.state() != State.READY && !awaitsOnlyLeaders) {
+            return Optional.of("this node is catching up");
+        }
+        boolean hearsMost =
+                2 * nodes.stream().filter(view -> view.state() != State.DOWN).count() > nodes.size();
+        boolean takesClicks = nodes.stream()
+                .flatMap(view -> view.replicas().stream())
+                .anyMatch(replica -> replica.leading() && replica.shard().kind() == ShardId.Kind.CLICK);
+        return hearsMost && takesClicks
+                ? Optional.empty()
+                : leaderless.stream().findFirst().map(shard -> shard + " has no leader in reach");
+    }
+}
