@@ -72,6 +72,8 @@ class ArchiveProtocolTest {
     private boolean stopsAreExpected;
     private boolean eachWriteDiffers;
     private boolean memoryLasts;
+    private boolean firstCheckerHangs;
+    private Integer hungChecker;
     private int clicks;
     private final World world = new World(scheduler, spec(), 3, this::open);
     private final Inspector inspector = new Inspector(world);
@@ -225,6 +227,17 @@ class ArchiveProtocolTest {
         cannotFetch.clear();
         fill(1);
         assertEveryNodeHoldsExactlyTheListedFiles(34);
+    }
+
+    @Test
+    void aCheckThatHangsIsAlsoAskedOfAnotherNode() {
+        firstCheckerHangs = true;
+        fill(1);
+        scheduler.runFor(3000);
+
+        assertThat(hungChecker).isNotNull();
+        assertThat(inspector.ask(SHARD, WHOLE).segments()).hasSize(1);
+        assertThat(checkers).hasSize(1).doesNotContainAnyElementsOf(writers);
     }
 
     @Test
@@ -470,7 +483,15 @@ class ArchiveProtocolTest {
                 : Product.replicas(format);
         ReplicaContext spoiling = Interposer.wrap(
                 ReplicaContext.class, flaky, "propose", (entry, propose) -> propose.apply(spoilDigest((byte[]) entry)));
-        return replicas.open(spoiling, checkpoint);
+        return Interposer.wrap(Replica.class, replicas.open(spoiling, checkpoint), "handle", (request, handle) -> {
+            if (firstCheckerHangs && request.getClass().getSimpleName().equals("CheckSegment")) {
+                hungChecker = hungChecker == null ? context.node() : hungChecker;
+                if (hungChecker == context.node()) {
+                    return new CompletableFuture<>();
+                }
+            }
+            return handle.apply(request);
+        });
     }
 
     /** The simulation takes a replica that stops itself for a bug, unless a test expects it. */

@@ -20,6 +20,7 @@ final class Lister {
     private static final Logger LOG = LoggerFactory.getLogger(Lister.class);
     private static final int SEGMENTS_AT_ONCE = 4;
     private static final long RETRY_MS = 200;
+    private static final long SLOW_CHECK_MS = 2000;
     private static final long FIRST_TIMEOUT_MS = 8_000;
     private static final long LONGEST_TIMEOUT_MS = 120_000;
     private static final int TRIES_PER_WARNING = 20;
@@ -112,12 +113,45 @@ final class Lister {
         if (copiers.isEmpty()) {
             return ask.apply(writer);
         }
-        return ask.apply(copiers.getFirst()).exceptionallyCompose(failure -> {
+        CompletableFuture<ArchivedSegment> checked = new CompletableFuture<>();
+        context.loop().whenDone(ask.apply(copiers.getFirst()), (sound, failure) -> {
+            var _ = failure == null ? checked.complete(sound) : checked.completeExceptionally(failure);
+        });
+        List<Integer> others = context.voters().stream()
+                .filter(node -> node != writer && !node.equals(copiers.getFirst()))
+                .toList();
+        for (int turn = 0; turn < others.size(); turn++) {
+            int node = others.get(turn);
+            term.schedule((turn + 1) * SLOW_CHECK_MS, () -> alsoCheck(node, new CopySegment(segment, writer), timeoutMs, checked));
+        }
+        return checked.exceptionallyCompose(failure -> {
             CompletableFuture<ArchivedSegment> failed = CompletableFuture.failedFuture(failure);
             return Refusal.of(failure).code() == Refusal.Code.INVALID
                     ? ask.apply(writer).thenCompose(_ -> failed)
                     : failed;
         });
+    }
+
+    /** A node whose reads are slow may well be the first to hold a copy. Of this further one, only a verdict counts. */
+    private void alsoCheck(int node, CopySegment copy, long timeoutMs, CompletableFuture<ArchivedSegment> checked) {
+        if (checked.isDone()) {
+            return;
+        }
+        context.loop()
+                .whenDone(
+                        context.shards()
+                                .callReplica(node, context.shard(), copy, timeoutMs)
+                                .thenCompose(_ -> checked.isDone()
+                                        ? checked
+                                        : context.shards()
+                                                .callReplica(node, context.shard(), new CheckSegment(copy.segment()), timeoutMs)),
+                        (sound, failure) -> {
+                            if (failure == null) {
+                                checked.complete(sound);
+                            } else if (Refusal.of(failure).code() == Refusal.Code.INVALID) {
+                                checked.completeExceptionally(failure);
+                            }
+                        });
     }
 
     private void proposeListing() {
