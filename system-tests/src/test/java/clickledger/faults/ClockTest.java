@@ -43,6 +43,19 @@ class ClockTest {
         });
     }
 
+    /** One bad time server. Some clicks are dated a day ahead too, and a node restarts meanwhile. */
+    @Test
+    void allClocksLeapAndTheStampsStayTrue() throws Exception {
+        new Scenario("clocks-leap", 504).onTheRealClock().asInProduction().check(trial -> {
+            trial.machines.shiftClocks(PAST_THE_HORIZON_MS, 1, 2, 3);
+            Patience.hold(3000);
+            trial.expectService(1, 2, 3);
+            trial.machines.kill(1);
+            trial.recover(1);
+            trial.machines.shiftClocks(0, 1, 2, 3);
+        });
+    }
+
     @Test
     void noTwoClocksAgreeAndThenAllStepBack() throws Exception {
         new Scenario("clocks-apart", 502).onTheRealClock().check(trial -> {

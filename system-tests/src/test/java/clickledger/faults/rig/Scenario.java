@@ -28,6 +28,7 @@ public final class Scenario {
     Duration grace = Duration.ofMinutes(6 * 60 + 15);
     int diskMib;
     boolean plantsBugs;
+    boolean tls;
 
     /** Most nodes live for seconds, in which the optimising compiler would only take cores from them. */
     List<String> jvmOptions = List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
@@ -59,6 +60,12 @@ public final class Scenario {
 
     public Scenario onTheRealClock() {
         manualClock = null;
+        return this;
+    }
+
+    /** Its nodes take it for a cluster of separate machines, whose time no single click can pull. Its network can't be cut. */
+    public Scenario asInProduction() {
+        tls = true;
         return this;
     }
 

@@ -2,6 +2,7 @@ package clickledger.faults.rig;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.net.Certificates;
 import clickledger.faults.checks.Findings;
 import clickledger.faults.clients.ClusterTime;
 import clickledger.faults.clients.Endpoint;
@@ -49,8 +50,7 @@ public final class Trial {
 
     private final Path folder;
     private final List<String> notes = new ArrayList<>();
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http;
 
     private Trial(Scenario scenario, Path folder) throws IOException {
         this.folder = folder;
@@ -60,6 +60,11 @@ public final class Trial {
         time = scenario.manualClock == null ? new WallTime(this::shiftAllClocks) : new ManualTime(scenario.manualClock);
         clients = new Recorder(scenario.seed, billing, time);
         machines = new Machines(scenario, folder, this::note);
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        if (scenario.tls) {
+            builder.sslContext(Certificates.trusting(machines.node(1).configDir().resolve(Certificates.AUTHORITY_FILE)));
+        }
+        http = builder.build();
     }
 
     static Result run(Scenario scenario, Scenario.Script script, boolean judge) throws Exception {
