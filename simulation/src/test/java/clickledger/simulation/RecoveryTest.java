@@ -12,6 +12,7 @@ import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +107,32 @@ class RecoveryTest {
             node.dataDisk().rename(SHARD + "/files/numbers-0", SHARD + "/displaced/numbers-0");
             node.dataDisk().replace(SHARD + "/files/numbers-0", new byte[9]);
         }
+
+        assertThat(inspector.ask(SHARD, new NumberList.Read(true)).all()).hasSize(added);
+    }
+
+    @Test
+    void aNewcomerThatGaveWayToItsOldLogComesBackWhenItsVoteIsNeeded() {
+        Node leader = world.group(SHARD).leaders().getFirst().node();
+        Node renewed = world.node(leader.id() % 3 + 1);
+        renewed.crash();
+        renewed.expectDamage();
+        renewed.dataDisk().paths(SHARD + "/log/.*").forEach(renewed.dataDisk()::makeUnreadable);
+        // It is cut off just before it would hear that it votes.
+        AtomicBoolean votes = new AtomicBoolean();
+        world.onEvent(where -> {
+            if (where.equals(leader) && !votes.getAndSet(true)) {
+                world.network().isolate(renewed);
+            }
+        });
+        renewed.start();
+        assertThat(scheduler.runUntil(votes::get, 30_000)).isTrue();
+        add(1);
+        renewed.dataDisk().mendSectors();
+        scheduler.runFor(20_000);
+
+        leader.crash();
+        world.network().heal();
 
         assertThat(inspector.ask(SHARD, new NumberList.Read(true)).all()).hasSize(added);
     }

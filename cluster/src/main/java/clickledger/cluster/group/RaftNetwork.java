@@ -19,6 +19,9 @@ public final class RaftNetwork {
     static final long TICK_MS = 20;
     private static final int HEARTBEAT_TICKS = 5;
 
+    /** Long enough for the log that runs to have elected a leader, if it could. */
+    private static final long LEADERLESS_MS = 3000;
+
     /** More than this leaves in several messages. */
     private static final long MESSAGE_BYTES = 4 << 20;
 
@@ -55,6 +58,15 @@ public final class RaftNetwork {
 
     public void close() {
         closed = true;
+    }
+
+    /** The size of the entries that this node's leaders must commit next. They share its connections, so each may wait for all. */
+    public long awaitedBytes() {
+        return members.values().stream()
+                .filter(member -> member.leadership().isElected())
+                .map(RaftMember::log)
+                .mapToLong(log -> log.bytesBetween(log.commitIndex(), Math.min(log.commitIndex() + 1, log.lastIndex())))
+                .sum();
     }
 
     /** One member's share of the memory. A follower that lags does so in all its shards at once. */
@@ -99,6 +111,11 @@ public final class RaftNetwork {
             RaftMember member = members.get(letter.shard());
             if (member != null) {
                 member.receive(fromNode, letter);
+                if (letter.to() != member.self().incarnation()
+                        && letter.message() instanceof Message.PreVote
+                        && member.leaderSilenceMs() > LEADERLESS_MS) {
+                    member.disk().missed(letter.to());
+                }
             }
         }
         flush();

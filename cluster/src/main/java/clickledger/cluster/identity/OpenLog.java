@@ -8,6 +8,7 @@ import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** A running log, and what the other nodes have said of it. All but {@link #mark} runs on the loop. */
 final class OpenLog implements PhysicalLog.Witnesses {
@@ -21,6 +22,7 @@ final class OpenLog implements PhysicalLog.Witnesses {
     /** The mark that each node returned last. */
     private final Map<Integer, Mark> heard = new HashMap<>();
 
+    private LongConsumer onMissed = _ -> {};
     private boolean closed;
 
     OpenLog(ShardLogs stored, RecoveredLog recovered, Vouching vouching, Machine machine, int segmentBytes) {
@@ -52,6 +54,11 @@ final class OpenLog implements PhysicalLog.Witnesses {
     }
 
     @Override
+    public void missed(long incarnation) {
+        onMissed.accept(incarnation);
+    }
+
+    @Override
     public void disown() {
         stored.disown(self);
     }
@@ -60,6 +67,10 @@ final class OpenLog implements PhysicalLog.Witnesses {
     public void closed() {
         closed = true;
         vouching.remove(this);
+    }
+
+    void onMissed(LongConsumer listener) {
+        onMissed = listener;
     }
 
     boolean isClosed() {

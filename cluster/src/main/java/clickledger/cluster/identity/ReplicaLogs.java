@@ -9,6 +9,7 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.raft.Base;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class ReplicaLogs {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaLogs.class);
     private static final long FIRST_LOOK_BACK_MS = 2000;
     private static final long MAX_LOOK_BACK_MS = 300_000;
+    private static final long SEARCH_PAUSE_MS = 5000;
 
     private final ShardLogs stored;
     private final Machine machine;
@@ -29,6 +31,8 @@ final class ReplicaLogs {
     private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(Done.DONE);
     private @Nullable OpenLog current;
     private volatile boolean isStuck;
+    private OptionalLong missed = OptionalLong.empty();
+    private long nextSearchMs = Long.MIN_VALUE;
 
     interface Work {
         void run() throws IOException;
@@ -52,6 +56,7 @@ final class ReplicaLogs {
     CompletableFuture<RaftLog> open(Base checkpoint) {
         long newIncarnation = DiskIdentity.randomId(machine);
         return inTurn(() -> closeCurrent()
+                .thenCompose(_ -> bringBackMissed(checkpoint))
                 .thenCompose(_ -> loop.blocking(() -> stored.open(checkpoint, newIncarnation, isStuck)))
                 .thenApply(recovered -> {
                     OpenLog opened = new OpenLog(stored, recovered, vouching, machine, segmentBytes);
@@ -60,6 +65,8 @@ final class ReplicaLogs {
                     vouching.add(opened);
                     if (!recovered.namesSelf()) {
                         lookBack(opened, checkpoint, FIRST_LOOK_BACK_MS);
+                    } else {
+                        opened.onMissed(incarnation -> lookFor(incarnation, opened, checkpoint));
                     }
                     return opened.log;
                 }));
@@ -92,10 +99,7 @@ final class ReplicaLogs {
                 Futures.whenDone(
                         inTurn(() -> loop.blocking(() -> stored.findRetiredVoter(checkpoint))), (found, failure) -> {
                             if (failure != null) {
-                                LOG.warn(
-                                        "{} cannot read its retired logs: {}",
-                                        stored.shard(),
-                                        Refusal.unwrap(failure).toString());
+                                warnUnreadable(failure);
                             } else if (found.isPresent() && !newcomer.isVoter()) {
                                 isStuck = true;
                                 newcomer.log.fail(new IOException("the log that was set aside is sound after all"));
@@ -103,6 +107,37 @@ final class ReplicaLogs {
                         });
             }
         });
+    }
+
+    /** A newcomer that gave way to the old log may have been a voter without knowing it. Then only its vote counts. */
+    private void lookFor(long incarnation, OpenLog old, Base checkpoint) {
+        if (loop.elapsedMs() < nextSearchMs) {
+            return;
+        }
+        nextSearchMs = Long.MAX_VALUE;
+        Futures.whenDone(
+                inTurn(() -> loop.blocking(() -> stored.findRetiredNewcomer(incarnation, checkpoint))),
+                (found, failure) -> {
+                    nextSearchMs = loop.elapsedMs() + SEARCH_PAUSE_MS;
+                    if (failure != null) {
+                        warnUnreadable(failure);
+                    } else if (found.isPresent() && !old.isClosed()) {
+                        missed = OptionalLong.of(incarnation);
+                        old.log.fail(new IOException("the others count on the log that was set aside"));
+                    }
+                });
+    }
+
+    private CompletableFuture<Done> bringBackMissed(Base checkpoint) {
+        OptionalLong wanted = missed;
+        missed = OptionalLong.empty();
+        return wanted.isEmpty()
+                ? CompletableFuture.completedFuture(Done.DONE)
+                : blocking(loop, () -> stored.bringBackNewcomer(wanted.getAsLong(), checkpoint));
+    }
+
+    private void warnUnreadable(Throwable failure) {
+        LOG.warn("{} cannot read its retired logs: {}", stored.shard(), Refusal.unwrap(failure).toString());
     }
 
     private CompletableFuture<Done> closeCurrent() {

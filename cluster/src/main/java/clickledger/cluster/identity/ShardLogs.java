@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +61,7 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
             log = takeBack(voter.get(), checkpoint);
         }
         // A newcomer may have been made a voter without its own log saying so.
-        Optional<String> newcomer = log != null ? Optional.empty() : findRetired(checkpoint, false);
+        Optional<String> newcomer = log != null ? Optional.empty() : findRetired(checkpoint, old -> !old.namesSelf());
         if (newcomer.isPresent()) {
             log = takeBack(newcomer.get(), checkpoint);
         }
@@ -82,7 +83,22 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
 
     /** The path of a log that was set aside, though it is a voter's, sound and believed. The latest comes first. */
     Optional<String> findRetiredVoter(Base checkpoint) throws IOException {
-        return findRetired(checkpoint, true);
+        return findRetired(checkpoint, RecoveredLog::namesSelf);
+    }
+
+    /** Likewise, of that incarnation, if a leader had taken it up and it doesn't know itself for a voter. */
+    Optional<String> findRetiredNewcomer(long incarnation, Base checkpoint) throws IOException {
+        return findRetired(
+                checkpoint, log -> log.self().incarnation() == incarnation && log.hasBeenLed() && !log.namesSelf());
+    }
+
+    /** Has it change places with the current log, for the next {@link #open}. */
+    void bringBackNewcomer(long incarnation, Base checkpoint) throws IOException {
+        Optional<String> path = findRetiredNewcomer(incarnation, checkpoint);
+        if (path.isPresent()) {
+            data.rename(current().path(), nextRetiredPath());
+            data.rename(path.get(), current().path());
+        }
     }
 
     /** A disk that fails now and then gets this one more chance. */
@@ -95,12 +111,12 @@ record ShardLogs(Disk data, MarkFile marks, int node, ShardId shard, Consumer<St
         return log;
     }
 
-    private Optional<String> findRetired(Base checkpoint, boolean ofVoter) throws IOException {
+    private Optional<String> findRetired(Base checkpoint, Predicate<RecoveredLog> wanted) throws IOException {
         for (int number : retiredNumbers().reversed()) {
             LogFolder folder = new LogFolder(data, retiredPath(number));
             try {
                 RecoveredLog log = folder.recover(checkpoint);
-                if (log.namesSelf() == ofVoter && objection(log).isEmpty()) {
+                if (wanted.test(log) && objection(log).isEmpty()) {
                     return Optional.of(folder.path());
                 }
             } catch (UnreadableException e) {

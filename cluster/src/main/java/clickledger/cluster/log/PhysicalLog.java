@@ -43,6 +43,9 @@ public final class PhysicalLog implements RaftLog {
 
         void heard(MemberId member, Mark mark);
 
+        /** See {@link RaftLog#missed}. */
+        default void missed(long incarnation) {}
+
         /** The log must never be believed again. */
         void disown();
 
@@ -120,6 +123,11 @@ public final class PhysicalLog implements RaftLog {
     @Override
     public void heard(MemberId member, Mark mark) {
         witnesses.heard(member, mark);
+    }
+
+    @Override
+    public void missed(long incarnation) {
+        witnesses.missed(incarnation);
     }
 
     /** What is synced and marked. */

@@ -42,6 +42,9 @@ public interface RaftLog {
     /** Takes note of the mark that came with another member's message. */
     void heard(MemberId member, Mark mark);
 
+    /** Takes note that the shard lacks a leader, and that a candidate has asked for the vote of another of this node's logs. */
+    default void missed(long incarnation) {}
+
     /** The highest index up to {@code index} at which a trim would free a file, if there is one. */
     OptionalLong trimPoint(long index);
 
