@@ -22,7 +22,7 @@ A node that stepped down looks fit as a follower, and the evening-out of leads g
 
 **The lead on `Link`** was real. A call's timer was cancelled when its answer came, and one of 32 KiB or more then waited for a background thread with no limit. The timer now runs until it is decoded.
 
-**What remains.** A node whose *new* data connections are all silent still takes clicks for other nodes' shards, and answers them with 503. Clients go on to another node.
+[Silence on all of a node's data connections](2027-01-07-silent-data-lanes.md) and [a large entry on a thin link](2027-01-07-large-entry-thin-link.md) came later.
 
 **Cost.** A probe and a refusal for each 128 KiB between nodes, and about one a second on a busy connection. A link slower than 1 Mbit/s can lose its connection during a large message.
 

@@ -13,6 +13,7 @@ final class Incidents {
     private long replicaFailures;
     private long repairedFiles;
     private boolean coldDiskHangs;
+    private boolean getsNoEntries;
     private final Map<ShardId, Map<Finder, List<String>>> unrepaired = new HashMap<>();
     private final Set<ShardId> unchecked = new LinkedHashSet<>();
 
@@ -49,6 +50,15 @@ final class Incidents {
 
     synchronized void setColdDiskHangs(boolean hangs) {
         coldDiskHangs = hangs;
+    }
+
+    synchronized void setGetsNoEntries(boolean none) {
+        getsNoEntries = none;
+    }
+
+    /** Whether most leaders' entries fail to arrive, though their heartbeats do. */
+    synchronized boolean getsNoEntries() {
+        return getsNoEntries;
     }
 
     synchronized void runEnded(ShardId shard) {

@@ -1,9 +1,13 @@
 package clickledger.cluster.host;
 
+import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Headway;
+import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.ShardId;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,12 +27,20 @@ final class Laggards {
     private static final long MAX_STALL_MS = 5000;
     private static final long MAX_LAG_MS = 30_000;
 
+    private static final long MAX_STARVING_MS = 2000;
+
     /** A replica that was left behind counts again once it is this close. */
     private static final long CAUGHT_UP_MS = 2000;
 
     private final HostServices services;
     private final Set<ShardId> behind = ConcurrentHashMap.newKeySet();
     private Map<ReplicaRun, Chase> chases = Map.of();
+
+    /** Whether this node can send no clicks or reads to most others. Its replicas still follow, since they answer on another lane. */
+    private volatile boolean mute;
+
+    /** A follower can keep up without reading, but its node gives no file and no old row. */
+    private volatile boolean readsHang;
 
     /** A replica's way to an entry that its leader had applied some time ago. */
     private static final class Chase {
@@ -69,13 +81,59 @@ final class Laggards {
             note(run, next.containsKey(run) && chase.lost);
         }
         chases = next;
+        checkDataLanes();
+        checkReads();
     }
 
     /** For any thread. */
     ReplicaReport correct(ReplicaReport report) {
-        return behind.contains(report.shard()) && !report.leading()
+        return (mute || readsHang || behind.contains(report.shard())) && !report.leading()
                 ? new ReplicaReport(report.shard(), false, false, report.term(), report.appliedIndex(), report.voters())
                 : report;
+    }
+
+    private void checkReads() {
+        if (readsHang != (services.reads().stalledMs() >= MAX_STALL_MS)) {
+            readsHang = !readsHang;
+            if (readsHang) {
+                LOG.warn("this node is not ready: a read of its data disk has waited for {} ms", MAX_STALL_MS);
+            } else {
+                LOG.info("the data disk answers reads again");
+            }
+        }
+    }
+
+    private void checkDataLanes() {
+        Peers peers = services.peers();
+        Set<Integer> leaders = new HashSet<>();
+        Set<Integer> unheard = new HashSet<>();
+        chases.forEach((run, chase) -> peers.leader(run.shard).ifPresent(leader -> {
+            leaders.add(leader);
+            if (chase.headway.stalledMs() >= MAX_STARVING_MS && run.member.log().lastIndex() < chase.goal) {
+                unheard.add(leader);
+            }
+        }));
+        services.incidents().setGetsNoEntries(isMost(unheard, leaders));
+
+        List<Integer> others = peers.directory().members().stream()
+                .map(Member::id)
+                .filter(node -> node != services.self() && peers.isUp(node))
+                .toList();
+        List<Integer> silent =
+                others.stream().filter(services.transport()::isSilent).toList();
+        if (mute != isMost(silent, others)) {
+            mute = !mute;
+            if (mute) {
+                LOG.warn("this node is not ready: no data gets to the nodes {}, though they answer heartbeats", silent);
+            } else {
+                LOG.info("data gets to the other nodes again");
+            }
+        }
+    }
+
+    /** With only one, the fault may as well be that node's. */
+    private static boolean isMost(Collection<Integer> some, Collection<Integer> all) {
+        return some.size() > Math.max(1, all.size() / 2);
     }
 
     private void note(ReplicaRun run, boolean lost) {

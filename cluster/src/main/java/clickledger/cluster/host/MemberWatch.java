@@ -28,6 +28,9 @@ final class MemberWatch {
     /** A transfer waits for the last commit, which may need a follower that lacks entries from the stalled disk. */
     private static final long STEP_DOWN_MS = 1500;
 
+    /** A large entry gets the time that it would take at 10 Mbit/s. */
+    private static final long THIN_LINK_BYTES_PER_MS = 1250;
+
     /** How much longer than a disk one task of a replica may take, since it may have to wait for a core. */
     private static final long TASK_ALLOWANCE_MS = 1000;
 
@@ -132,7 +135,7 @@ final class MemberWatch {
 
     private void checkLeading(@Nullable ReplicaRun run) {
         long standingMs = checkStalls(run);
-        if (leadership.stalledMs() >= STEP_DOWN_MS && leadership.othersAreFit()) {
+        if (commitsNothing() && leadership.othersAreFit()) {
             noteStall("its entries do not reach the others");
             LOG.warn("{} gives up its lead: {}", keeper.shard, stall);
             leadership.stepDown();
@@ -162,6 +165,11 @@ final class MemberWatch {
         }
     }
 
+    private boolean commitsNothing() {
+        long overdueMs = leadership.stalledMs() - STEP_DOWN_MS;
+        return overdueMs >= 0 && overdueMs >= services.raft().awaitedBytes() / THIN_LINK_BYTES_PER_MS;
+    }
+
     /** Gives for how long the disk or the replica has stood still. */
     private long checkStalls(@Nullable ReplicaRun run) {
         if (run != null && run.isServing()) {
@@ -188,6 +196,9 @@ final class MemberWatch {
     private @Nullable String flaw(@Nullable ReplicaRun run) {
         if (services.nowMs() - stalledMs < UNFIT_AFTER_STALL_MS) {
             return stall;
+        }
+        if (services.incidents().getsNoEntries()) {
+            return "no entries reach its node, so nor will clicks";
         }
         if (spread.isLeaving()) {
             return "its node is stopping";

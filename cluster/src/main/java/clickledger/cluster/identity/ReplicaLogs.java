@@ -137,7 +137,10 @@ final class ReplicaLogs {
     }
 
     private void warnUnreadable(Throwable failure) {
-        LOG.warn("{} cannot read its retired logs: {}", stored.shard(), Refusal.unwrap(failure).toString());
+        LOG.warn(
+                "{} cannot read its retired logs: {}",
+                stored.shard(),
+                Refusal.unwrap(failure).toString());
     }
 
     private CompletableFuture<Done> closeCurrent() {

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class Link {
     static final long NO_ANSWER = 0;
 
     private static final int CONNECT_TIMEOUT_MS = 1000;
+    private static final long RECONNECT_MS = 500;
     private static final long MAX_UNSENT_BYTES = 128 << 20;
     /** Decoding this much, and then making JSON of it, would hold up the clicks and votes that share the thread. */
     private static final int LONG_ANSWER_BYTES = 32 << 10;
@@ -46,6 +48,9 @@ final class Link {
     private final Executor decoders;
     private final AtomicLong callIds = new AtomicLong();
     private final AtomicLong unsentBytes = new AtomicLong();
+
+    /** How many connections have ended since one was found silent, that one included, with no answer since. */
+    private final AtomicInteger silences = new AtomicInteger();
 
     // Confined to the loop.
     private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -111,6 +116,11 @@ final class Link {
         });
     }
 
+    /** Whether the successor of a silent connection has passed nothing either. It goes on trying by itself. */
+    boolean isSilent() {
+        return silences.get() > 1;
+    }
+
     private void begin(Frame frame, CompletableFuture<Object> answer, long timeoutMs) {
         long callId = frame.callId();
         ScheduledFuture<?> timer = loop.schedule(() -> expire(callId, answer), timeoutMs, TimeUnit.MILLISECONDS);
@@ -144,7 +154,7 @@ final class Link {
                                 if (failure == null) {
                                     connect(found);
                                 } else {
-                                    closed("cannot be reached");
+                                    unreachable();
                                 }
                             },
                             loop);
@@ -163,7 +173,7 @@ final class Link {
                         if (tls != null) {
                             opened.pipeline().addLast(tls.newHandler(opened.alloc()));
                         }
-                        watch = new SilenceWatch(opened, hello, () -> !calls.isEmpty());
+                        watch = new SilenceWatch(opened, hello, () -> !calls.isEmpty() || silences.get() > 0);
                         opened.pipeline().addLast(watch);
                         FrameCodec.addForCaller(opened);
                         opened.pipeline().addLast(new Answers());
@@ -175,7 +185,7 @@ final class Link {
             if (done.isSuccess()) {
                 opened(connecting.channel());
             } else {
-                closed("cannot be reached");
+                unreachable();
             }
         });
     }
@@ -183,7 +193,7 @@ final class Link {
     private void opened(Channel opened) {
         connected = true;
         Objects.requireNonNull(watch).start();
-        opened.closeFuture().addListener(_ -> closed("closed the connection"));
+        opened.closeFuture().addListener(_ -> ended());
         opened.writeAndFlush(Frame.of(0, hello)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         List.copyOf(calls.values()).forEach(call -> send(opened, call));
         unposted.forEach(frame -> write(opened, frame));
@@ -202,6 +212,25 @@ final class Link {
         long sizeBytes = frame.sizeBytes();
         to.writeAndFlush(frame).addListener(_ -> unsentBytes.addAndGet(-sizeBytes));
         Objects.requireNonNull(watch).wrote(sizeBytes);
+    }
+
+    private void unreachable() {
+        silences.set(0);
+        closed("cannot be reached");
+    }
+
+    private void ended() {
+        if ((Objects.requireNonNull(watch).gaveUp() || silences.get() > 0) && !loop.isShuttingDown()) {
+            silences.incrementAndGet();
+            var _ = loop.schedule(this::reconnect, RECONNECT_MS, TimeUnit.MILLISECONDS);
+        }
+        closed("closed the connection");
+    }
+
+    private void reconnect() {
+        if (channel == null) {
+            connect();
+        }
     }
 
     private void closed(String why) {
@@ -254,6 +283,7 @@ final class Link {
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
             if (frame.callId() == SilenceWatch.PROBE) {
+                silences.set(0);
                 Objects.requireNonNull(watch).answered();
             }
             Call call = calls.remove(frame.callId());

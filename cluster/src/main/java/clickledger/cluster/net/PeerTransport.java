@@ -137,6 +137,15 @@ public final class PeerTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public boolean isSilent(int node) {
+        return directory
+                .find(node)
+                .map(member -> links.get(new Route(member, directory.generation(node), Request.Lane.DATA)))
+                .filter(Link::isSilent)
+                .isPresent();
+    }
+
+    @Override
     public void close() {
         channels.close().awaitUninterruptibly();
     }

@@ -34,6 +34,7 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     private final ArrayDeque<Long> probes = new ArrayDeque<>();
 
     private long unprobedBytes;
+    private boolean gaveUp;
 
     /** Counted in ticks, so that a pause of this process closes nothing. */
     private long silentMs;
@@ -60,6 +61,11 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
         probes.poll();
     }
 
+    /** Whether it has closed the connection. */
+    boolean gaveUp() {
+        return gaveUp;
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         silentMs = 0;
@@ -80,6 +86,7 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
         silentMs += TICK_MS;
         if (silentMs > PATIENCE_MS + probes.getFirst() / SLOWEST_BYTES_PER_MS) {
             LOG.warn("a connection to node {} has passed nothing for {} ms, and is replaced", hello.toNode(), silentMs);
+            gaveUp = true;
             // Past TLS, whose farewell would wait behind all that is stuck.
             var _ = channel.pipeline().firstContext().close();
         }

@@ -24,5 +24,10 @@ public interface Transport {
     /** Drops the connections to a node that has gone silent, failing their calls. */
     void reset(int node);
 
+    /** Whether the data lane to that node passes nothing, even on new connections. */
+    default boolean isSilent(int node) {
+        return false;
+    }
+
     <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler);
 }

@@ -100,6 +100,18 @@ class LinkTest {
         assertThat(link.call(new Note("last"), PATIENCE.toMillis())).succeedsWithin(PATIENCE);
     }
 
+    @Test
+    void aLinkIsSilentWhileItsNewConnectionsAreAndRecoversUnused() {
+        silent = Integer.MAX_VALUE;
+        Link link = link(Runnable::run);
+        link.send(new Note("first"));
+        Awaitility.await().atMost(PATIENCE).until(link::isSilent);
+        assertThat(accepted).hasSizeGreaterThan(1);
+
+        silent = accepted.size();
+        Awaitility.await().atMost(PATIENCE).until(() -> !link.isSilent());
+    }
+
     /** Either alone takes longer than a silent connection is given. */
     @Test
     void aSlowConnectionAndASlowAnswerAreLeftToFinish() {

@@ -70,6 +70,10 @@ public final class Network {
         }
     }
 
+    boolean isSilent(int from, int to) {
+        return withoutData.contains(new Link(from, to));
+    }
+
     /** For how long it has carried every message promptly. */
     long calmForMs() {
         return cut.isEmpty() && withoutData.isEmpty() && trouble == 0

@@ -49,6 +49,11 @@ final class SimulatedTransport implements Transport {
     public void reset(int node) {}
 
     @Override
+    public boolean isSilent(int node) {
+        return world.network().isSilent(self(), node);
+    }
+
+    @Override
     public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
         handlers.put(type, (from, request) -> handler.handle(from, type.cast(request)));
     }

@@ -43,7 +43,9 @@ public final class Machines implements AutoCloseable {
                 folder,
                 port,
                 new LocalCluster.Shape(scenario.nodes, scenario.manualClock, scenario.settings, scenario.tls),
-                node -> scenario.tls ? LocalPorts.peerPort(port, node) : network.proxy(node, LocalPorts.peerPort(port, node)));
+                node -> scenario.tls
+                        ? LocalPorts.peerPort(port, node)
+                        : network.proxy(node, LocalPorts.peerPort(port, node)));
         jvmOptions = new ArrayList<>(scenario.jvmOptions);
         jvmOptions.add("-D" + TestNode.PLANT_BUGS + "=" + scenario.plantsBugs);
         for (int node : scenario.diskMib == 0 ? new int[0] : all()) {

@@ -62,7 +62,8 @@ public final class Trial {
         machines = new Machines(scenario, folder, this::note);
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         if (scenario.tls) {
-            builder.sslContext(Certificates.trusting(machines.node(1).configDir().resolve(Certificates.AUTHORITY_FILE)));
+            builder.sslContext(
+                    Certificates.trusting(machines.node(1).configDir().resolve(Certificates.AUTHORITY_FILE)));
         }
         http = builder.build();
     }

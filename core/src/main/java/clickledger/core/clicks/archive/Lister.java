@@ -122,7 +122,9 @@ final class Lister {
                 .toList();
         for (int turn = 0; turn < others.size(); turn++) {
             int node = others.get(turn);
-            term.schedule((turn + 1) * SLOW_CHECK_MS, () -> alsoCheck(node, new CopySegment(segment, writer), timeoutMs, checked));
+            term.schedule(
+                    (turn + 1) * SLOW_CHECK_MS,
+                    () -> alsoCheck(node, new CopySegment(segment, writer), timeoutMs, checked));
         }
         return checked.exceptionallyCompose(failure -> {
             CompletableFuture<ArchivedSegment> failed = CompletableFuture.failedFuture(failure);
@@ -144,7 +146,11 @@ final class Lister {
                                 .thenCompose(_ -> checked.isDone()
                                         ? checked
                                         : context.shards()
-                                                .callReplica(node, context.shard(), new CheckSegment(copy.segment()), timeoutMs)),
+                                                .callReplica(
+                                                        node,
+                                                        context.shard(),
+                                                        new CheckSegment(copy.segment()),
+                                                        timeoutMs)),
                         (sound, failure) -> {
                             if (failure == null) {
                                 checked.complete(sound);

@@ -1,0 +1,100 @@
+package clickledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.host.NumberList;
+import clickledger.core.replica.ShardId;
+import clickledger.core.tokens.Role;
+import clickledger.core.tokens.TokenRequests;
+import clickledger.simulation.world.Node;
+import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Heartbeats pass, and one node's data doesn't, or only slowly: to or from the others, or from its disk. */
+class SickLinkTest {
+    private static final ShardId SHARD = ShardId.click(0);
+    private static final ShardId LEDGER = ShardId.ledger(0);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final World world = Product.worldOfLists(scheduler, 3, NumberList::new);
+    private int added;
+    private Node sick;
+    private List<Node> others;
+
+    @BeforeEach
+    void found() {
+        new Inspector(world).ask(SHARD, new NumberList.Add(added++, 0));
+        scheduler.runFor(30_000);
+        sick = leaderOf(SHARD);
+        others = world.nodes().stream().filter(node -> !node.equals(sick)).toList();
+    }
+
+    @Test
+    void aLeaderStaysWhileALargeEntryIsOnItsWay() {
+        long term = world.group(SHARD).on(1).report().orElseThrow().term();
+        others.forEach(other -> world.network().silenceDataLane(sick.id(), other.id()));
+        CompletableFuture<?> write = world.outside().callLeader(SHARD, new NumberList.Add(added++, 4 << 20), 10_000);
+        scheduler.runFor(3000);
+        world.network().heal();
+        scheduler.runFor(2000);
+
+        assertThat(write).isCompleted();
+        assertThat(world.group(SHARD).on(1).report().orElseThrow().term()).isEqualTo(term);
+    }
+
+    @Test
+    void aNodeThatCanSendNoDataIsNotReady() {
+        others.forEach(other -> world.network().silenceDataLane(sick.id(), other.id()));
+        writeFor(10_000, SHARD);
+        assertThat(world.nodes()).filteredOn(node -> !node.ready()).containsExactly(sick);
+
+        world.network().heal();
+        writeFor(1000, SHARD);
+        assertThat(world.nodes()).allMatch(Node::ready);
+    }
+
+    /** It could go on committing, but no other node could send it a click. */
+    @Test
+    void aLeaderThatGetsNoDataGivesWay() {
+        world.group(LEDGER).passLeadTo(world.group(LEDGER).on(others.getFirst().id()));
+        world.group(ShardId.CONTROL)
+                .passLeadTo(world.group(ShardId.CONTROL).on(others.getLast().id()));
+        scheduler.runFor(1000);
+        others.forEach(other -> world.network().silenceDataLane(other.id(), sick.id()));
+        var _ = world.outside()
+                .callLeader(
+                        ShardId.CONTROL,
+                        new TokenRequests.Create("any", Role.INGEST, null, "0".repeat(64), "test"),
+                        1000);
+        writeFor(4000, LEDGER);
+
+        assertThat(leaderOf(SHARD)).isNotEqualTo(sick);
+    }
+
+    /** Nothing is written to the shard, so its replica doesn't fall behind. */
+    @Test
+    void aNodeWhoseReadsHangIsNotReady() {
+        Node follower = others.getFirst();
+        follower.stallDisk(10_000);
+        scheduler.runFor(7000);
+        assertThat(world.group(SHARD).on(follower.id()).serving()).isFalse();
+        assertThat(world.nodes()).filteredOn(node -> !node.ready()).containsExactly(follower);
+
+        scheduler.runFor(5000);
+        assertThat(world.nodes()).allMatch(Node::ready);
+    }
+
+    private Node leaderOf(ShardId shard) {
+        return world.group(shard).leaders().getFirst().node();
+    }
+
+    private void writeFor(long durationMs, ShardId shard) {
+        for (long endMs = scheduler.nowMs() + durationMs; scheduler.nowMs() < endMs; scheduler.runFor(300)) {
+            var _ = world.outside().callLeader(shard, new NumberList.Add(added++, 0), 1000);
+        }
+    }
+}
